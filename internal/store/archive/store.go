@@ -172,7 +172,6 @@ type batch struct {
 	*kv.Batch
 	store       *store
 	appendedTo  []*class
-	isUrgent    bool // A vote waits for it.
 	copiesSmall bool // Values that stay in the database get a copy in a volume too: see offload.go.
 	err         error
 }

@@ -92,16 +92,37 @@ func (b *batch) stow(key, value []byte) []byte {
 
 // appendTo puts a value in a volume, and returns the reference to it.
 func (b *batch) appendTo(c *class, key, value []byte) []byte {
+	b.willSync(c)
+	reference, err := c.volumes.Append(key, uint64(heightOf(key)), value)
+	b.err = cmp.Or(b.err, err)
+	return reference
+}
+
+// stowUrgently is stow for the parts of a Book that a vote waits for.
+func (b *batch) stowUrgently(key []byte, parts ...[]byte) (stowed [][]byte) {
+	c := b.store.classOf(key)
+	large := slices.DeleteFunc(slices.Clone(parts), func(part []byte) bool { return !c.takes(part) })
+	stowed = slices.Clone(parts)
+	if len(large) == 0 {
+		return stowed
+	}
+	b.willSync(c)
+	references, err := c.volumes.AppendUrgently(key, uint64(heightOf(key)), large...)
+	if b.err = cmp.Or(b.err, err); err != nil {
+		return stowed
+	}
+	for i, part := range parts {
+		if c.takes(part) {
+			stowed[i], references = references[0], references[1:]
+		}
+	}
+	return stowed
+}
+
+func (b *batch) willSync(c *class) {
 	if !slices.Contains(b.appendedTo, c) {
 		b.appendedTo = append(b.appendedTo, c)
 	}
-	add := c.volumes.Append
-	if b.isUrgent {
-		add = c.volumes.AppendUrgently
-	}
-	reference, err := add(key, uint64(heightOf(key)), value)
-	b.err = cmp.Or(b.err, err)
-	return reference
 }
 
 func (b *batch) syncVolumes() (err error) {

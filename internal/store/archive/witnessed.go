@@ -174,8 +174,8 @@ func (a *Archive) SaveWitnessed(matched *match.Result) error {
 	statements, rest := book.bytes(), book.restBytes()
 	var stowed stowedBook
 	err := a.bookStore.writeAtOnce(func(b *batch) {
-		b.isUrgent = true
-		stowed = stowedBook{b.stow(c.key(), statements), b.stow(c.key(), rest)}
+		parts := b.stowUrgently(c.key(), statements, rest)
+		stowed = stowedBook{parts[0], parts[1]}
 		b.putStowed(c.key(), stowed.encode())
 	})
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // A vote waits while its block's outcomes are compressed. So a long value is cut into pieces, which
-// are compressed side by side. Each becomes a frame of its own, and a decoder reads them as one value.
+// are compressed side by side while the first are written. Each becomes a frame of its own, and a decoder reads them as one value.
 const (
 	pieceBytes             = 128 << 10
 	compressors shard.Crew = 8
@@ -22,20 +22,40 @@ func newEncoder() *zstd.Encoder {
 	return encoder
 }
 
-func (w *writer) appendCompressed(b, value []byte) []byte {
-	if len(value) <= pieceBytes {
-		return w.encoder().EncodeAll(value, b)
+// A piece is part of a value, while it is being compressed.
+type piece struct {
+	bytes []byte // compressed, once done is closed
+	done  chan struct{}
+}
+
+func (p *piece) await() []byte {
+	<-p.done
+	return p.bytes
+}
+
+// compress begins on the pieces of each value, in order. They lie in the writer's room, so all must be awaited before the next call.
+func (w *writer) compress(values [][]byte) (ofValue [][]*piece) {
+	var all []*piece
+	for _, value := range values {
+		first := len(all)
+		for len(all) == first || len(value) > 0 {
+			n := min(len(value), pieceBytes)
+			all, value = append(all, &piece{value[:n], make(chan struct{})}), value[n:]
+		}
+		ofValue = append(ofValue, all[first:])
 	}
-	// Each piece is written into b's spare room, at a place that those before it cannot reach. The gaps are then closed.
-	pieces := slices.Collect(slices.Chunk(value, pieceBytes))
-	most := w.encoder().MaxEncodedSize(pieceBytes)
-	b = slices.Grow(b, len(pieces)*most)
-	room := b[len(b):cap(b)]
-	compressors.Each(len(pieces), func(i int) {
-		pieces[i] = w.encoder().EncodeAll(pieces[i], room[i*most:i*most:(i+1)*most])
-	})
-	for _, piece := range pieces {
-		b = append(b, piece...)
+	encoder := w.encoder()
+	most := encoder.MaxEncodedSize(pieceBytes)
+	w.room = slices.Grow(w.room, len(all)*most)
+	room := w.room
+	compressOne := func(i int) {
+		all[i].bytes = encoder.EncodeAll(all[i].bytes, room[i*most:i*most:(i+1)*most])
+		close(all[i].done)
 	}
-	return b
+	if len(all) == 1 {
+		compressOne(0)
+	} else {
+		go compressors.Each(len(all), compressOne)
+	}
+	return ofValue
 }

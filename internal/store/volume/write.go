@@ -3,6 +3,7 @@ package volume
 // This file appends to the one volume of a Set that is open.
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -26,26 +27,33 @@ type writer struct {
 	open     *volume    // or nil
 	file     vfs.File
 	crc      uint32 // of the file so far
-	frame    []byte // scratch
+	frame    []byte // what is yet to be written of the values in hand
+	room     []byte // see compress
 	unsynced bool
 	failure  error // After one, nothing more is written: what a failed sync has dropped, a later one would not report.
 }
 
 // Append adds a value and returns the reference to it, which must not be made durable before Sync has returned.
 func (s *Set) Append(key []byte, position uint64, value []byte) (reference []byte, err error) {
-	return s.appendBy(vfs.File.Write, key, position, value)
+	references, err := s.appendBy(vfs.File.Write, key, position, value)
+	if err != nil {
+		return nil, err
+	}
+	return references[0], nil
 }
 
-// AppendUrgently is Append for a value that a vote waits for. It leaves the disk no time for others.
-func (s *Set) AppendUrgently(key []byte, position uint64, value []byte) (reference []byte, err error) {
-	return s.appendBy(background.WriteUrgently, key, position, value)
+// AppendUrgently is Append for some values that a vote waits for. It leaves the disk no time for others.
+func (s *Set) AppendUrgently(key []byte, position uint64, values ...[]byte) (references [][]byte, err error) {
+	return s.appendBy(background.WriteUrgently, key, position, values...)
 }
 
 type writeFunc func(vfs.File, []byte) (int, error)
 
-func (s *Set) appendBy(write writeFunc, key []byte, position uint64, value []byte) (reference []byte, err error) {
-	if len(value) > MaxValueBytes {
-		return nil, fmt.Errorf("a value of %d bytes is too large for a volume", len(value))
+func (s *Set) appendBy(write writeFunc, key []byte, position uint64, values ...[]byte) (references [][]byte, err error) {
+	for _, value := range values {
+		if len(value) > MaxValueBytes {
+			return nil, fmt.Errorf("a value of %d bytes is too large for a volume", len(value))
+		}
 	}
 	err = s.write(func() error {
 		if s.open == nil {
@@ -53,18 +61,41 @@ func (s *Set) appendBy(write writeFunc, key []byte, position uint64, value []byt
 				return err
 			}
 		}
-		s.frame = wire.AppendBytes(s.frame[:0], key)
-		start := len(s.frame)
-		s.frame = s.appendCompressed(s.frame, value)
-		compressed := s.frame[start:]
-		reference = ref{s.open.id, s.open.size + int64(start), uint32(len(compressed)), uint32(len(value)), digestOf(compressed)}.encode()
 		span := Span{min(s.open.span.Low, position), max(s.open.span.High, position)}
+		s.frame = s.frame[:0]
+		for i, pieces := range s.compress(values) { // After a failure the room is never used again.
+			r, err := s.writeValue(write, key, pieces, span)
+			if err != nil {
+				return err
+			}
+			r.rawLength = uint32(len(values[i]))
+			references = append(references, r.encode())
+		}
 		if err := s.extend(write, s.frame, span); err != nil || s.open.size < fullBytes {
 			return err
 		}
 		return s.seal()
 	})
-	return reference, err
+	return references, err
+}
+
+// writeValue writes each step's worth of pieces as soon as it has them, and leaves the rest in the frame.
+func (s *Set) writeValue(write writeFunc, key []byte, pieces []*piece, span Span) (ref, error) {
+	s.frame = wire.AppendBytes(s.frame, key)
+	r, hash := ref{volume: s.open.id, offset: s.open.size + int64(len(s.frame))}, sha256.New()
+	for _, p := range pieces {
+		if len(s.frame) > background.StepBytes {
+			if err := s.extend(write, s.frame, span); err != nil {
+				return r, err
+			}
+			s.frame = s.frame[:0]
+		}
+		compressed := p.await()
+		hash.Write(compressed)
+		s.frame, r.length = append(s.frame, compressed...), r.length+uint32(len(compressed))
+	}
+	r.digest = digest(hash.Sum(nil))
+	return r, nil
 }
 
 // Sync makes all that has been appended durable.
