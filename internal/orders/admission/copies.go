@@ -113,24 +113,6 @@ func (c *copies) unmark(e *envelope.Envelope, m marks) {
 	}
 }
 
-// Expect fetches what a verdict on e will read. Unlike the Queue's other methods, any goroutine may call it at any time.
-func (q *Queue) Expect(e *envelope.Envelope) {
-	q.copies.fetch([]*envelope.Envelope{e})
-	keys := q.keysAtTick.Load()
-	if keys == nil {
-		return
-	}
-	account := accountKey(e.Account)
-	for i := range e.Actions {
-		switch a := &e.Actions[i]; a.Kind {
-		case envelope.Place:
-			keys.fetch(orderKey(account, e.ID(i)))
-		case envelope.Cancel:
-			keys.fetch(orderKey(account, a.Target))
-		}
-	}
-}
-
 // fetch has the memory of many envelopes' entries fetched side by side, instead of one after another.
 func (c *copies) fetch(envelopes []*envelope.Envelope) {
 	for _, e := range envelopes {

@@ -31,10 +31,11 @@ type earlyCancels struct {
 	shelf
 	envelopes fifo[*keptEnvelope] // oldest first
 
-	asleep  map[key]*earlyCancel // the first of each key's list
-	woken   []*earlyCancel       // since the last tick
-	watched []*earlyCancel       // those whose orders may be open
-	newest  map[slot]*earlyCancel
+	asleep          map[key]*earlyCancel // the first of each key's list
+	mayHaveSleepers keyFilter            // of asleep
+	woken           []*earlyCancel       // since the last tick
+	watched         []*earlyCancel       // those whose orders may be open
+	newest          map[slot]*earlyCancel
 
 	lastLook, lastFullLook unit.Time
 	forgottenUntil         unit.Time // that of the summary at the last full look
@@ -76,10 +77,36 @@ func (e *earlyCancels) sleep(c *earlyCancel) {
 		c.next.previous = c
 	}
 	e.asleep[c.orders] = c
+	e.mayHaveSleepers.add(c.orders)
+	if e.mayHaveSleepers.added > 2*len(e.asleep)+filterBits/16 {
+		e.mayHaveSleepers = keyFilter{}
+		for k := range e.asleep {
+			e.mayHaveSleepers.add(k)
+		}
+	}
 }
+
+// A keyFilter has a bit for each key that was added, which some others share. Every order of every lane is looked for
+// among the sleepers, and in an overload their map is far larger than the processor's cache.
+type keyFilter struct {
+	bits  [filterBits / 64]uint64
+	added int
+}
+
+const filterBits = 1 << 21
+
+func (f *keyFilter) add(k key) {
+	f.bits[k%filterBits/64] |= 1 << (k % 64)
+	f.added++
+}
+
+func (f *keyFilter) mayHave(k key) bool { return f.bits[k%filterBits/64]>>(k%64)&1 != 0 }
 
 // wake follows the appearance of an order with that key.
 func (e *earlyCancels) wake(k key) {
+	if len(e.asleep) == 0 || !e.mayHaveSleepers.mayHave(k) {
+		return
+	}
 	first := e.asleep[k]
 	if first == nil {
 		return

@@ -89,7 +89,10 @@ func (s *keySet) holds(l lease) bool {
 }
 
 // fetch asks for a key's bucket ahead of its use.
-func (s *keySet) fetch(k key) { prefetch.Line(s.bucketOf(k)) }
+func (s *keySet) fetch(k key) {
+	prefetch.Line(s.bucketOf(k))
+	prefetch.Line(&s.hasSpilled[k>>s.shift/64])
+}
 
 // slotOf is the index of a key's slot, or -1.
 func (b *bucket) slotOf(k key) int {

@@ -93,8 +93,8 @@ func (g *Gate) takeStandings(ctx context.Context, all []*Assurance) int {
 	if g.lane == nil || len(all) == 0 {
 		return 0
 	}
-	g.lane.Lock()
-	defer g.lane.Unlock()
+	g.lockLane()
+	defer g.unlockLane()
 	now, hasEnded := time.Now(), ctx.Err() != nil
 	for i, a := range all {
 		standing, _ := g.lane.Standing(a.envelope)
@@ -127,9 +127,9 @@ func (a Assurance) qualifyByFate(fate, verdict error) error {
 // awaitEntry returns an envelope's fate once it no longer waits for the lane, or ctx has ended.
 func (g *Gate) awaitEntry(ctx context.Context, envelope unit.Fingerprint) error {
 	for g.lane != nil {
-		g.lane.Lock()
+		g.lockLane()
 		changed, fate := g.lane.Fate(envelope)
-		g.lane.Unlock()
+		g.unlockLane()
 		if !errors.Is(fate, admission.ErrWaiting) || ctx.Err() != nil {
 			return fate
 		}
@@ -278,11 +278,11 @@ func (g *Gate) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait t
 	}
 	entries := make([]admission.Standing, 0, len(envelopes))
 	for part := range slices.Chunk(envelopes, heldAtOnce) {
-		g.lane.Lock()
+		g.lockLane()
 		for _, envelope := range part {
 			entries = append(entries, entryOf(g.fateOf(envelope)))
 		}
-		g.lane.Unlock()
+		g.unlockLane()
 	}
 	return entries
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -46,8 +45,8 @@ func (v *busyValidator) Fate(f unit.Fingerprint) (<-chan struct{}, error) {
 	return nil, v.queue.Fate(f)
 }
 
-// compete stands for the rest of a validator at five times the peak. Its book holds the lane's
-// lock for a third of the time, and matches and gossip fill the cores and empty their caches for two thirds.
+// compete stands for the rest of a validator at five times the peak. For two thirds of the time matches fill the cores and
+// empty their caches, while its book and its gossip take turns with the lane's lock.
 func (v *busyValidator) compete(ctx context.Context, group *sync.WaitGroup) {
 	memory := make([]uint64, 1<<24)
 	for i := range memory {
@@ -61,28 +60,29 @@ func (v *busyValidator) compete(ctx context.Context, group *sync.WaitGroup) {
 			}
 		}
 	}
-	inSpells := func(length time.Duration, step func()) {
+	inSpells := func(step func()) {
 		for ctx.Err() == nil {
-			for time.Duration(time.Now().UnixNano())%(300*time.Millisecond) < length {
+			for time.Duration(time.Now().UnixNano())%(300*time.Millisecond) < 200*time.Millisecond {
 				step()
 			}
 			time.Sleep(time.Millisecond)
 		}
 	}
 	for range cores.Count() {
-		group.Go(func() { inSpells(200*time.Millisecond, func() { work(10 * time.Millisecond) }) })
+		group.Go(func() { inSpells(func() { work(10 * time.Millisecond) }) })
 	}
-	group.Go(func() {
-		inSpells(100*time.Millisecond, func() {
-			v.mu.Lock()
-			work(500 * time.Microsecond)
-			v.mu.Unlock()
-			runtime.Gosched()
+	for range 2 {
+		group.Go(func() {
+			inSpells(func() {
+				v.mu.Lock()
+				defer v.mu.Unlock()
+				work(time.Millisecond)
+			})
 		})
-	})
+	}
 }
 
-// BenchmarkBusyGate offers 5,000 envelopes a second for each core, on 32 streams, and gives their wait for a verdict.
+// BenchmarkBusyGate offers 3,000 envelopes a second for each core, on 32 streams, and gives their wait for a verdict.
 // Each moves a quote of one of 20,000 accounts, which are as unequal as those of workloads/peak.toml.
 func BenchmarkBusyGate(b *testing.B) {
 	const accounts, streams, lasts = 20_000, 32, 3 * time.Second
@@ -92,7 +92,7 @@ func BenchmarkBusyGate(b *testing.B) {
 		names = append(names, fmt.Sprint("trader ", i))
 	}
 	terms, trader := testkit.Genesis(1, 1, names...), rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 21, accounts-1)
-	all := make([]Arrival, 5_000*cores.Count()*int(lasts/time.Second))
+	all := make([]Arrival, 3_000*cores.Count()*int(lasts/time.Second))
 	for i := range all {
 		nonce := unit.ID(clock()) + 2*unit.ID(i)
 		all[i].Raw = testkit.Sign(testkit.Key(names[trader.Uint64()]), nonce, []envelope.Action{cancelOf(nonce - 99), buy}...).Raw

@@ -60,8 +60,9 @@ type Gate struct {
 	lateReserve *reserve
 
 	recoveries recoveryCores
-	forwarder  Forwarder // nil on a validator
-	lane       HeldLane  // nil on an observer. Its lock comes after mu, and covers every call of the next three.
+	forwarder  Forwarder     // nil on a validator
+	lane       HeldLane      // nil on an observer. Its lock comes before mu, and covers every call of the publisher, keeper and appraiser.
+	inLine     chan struct{} // has a token for each call that waits for that lock, or has it
 	publisher  publisher
 	keeper     Keeper    // nil on an observer
 	appraiser  Appraiser // nil on an observer
@@ -108,7 +109,7 @@ func New(node Node) *Gate {
 		reserve: newReserve(), lateReserve: newReserve(), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 	if owner, hasLane := node.(LaneOwner); hasLane {
-		g.lane = owner.Lane()
+		g.lane, g.inLine = owner.Lane(), make(chan struct{}, inLineAtOnce)
 		g.publisher, g.keeper, g.appraiser, g.bookkeeper = g.lane, g.lane, g.lane, g.lane
 	}
 	return g

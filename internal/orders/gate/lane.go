@@ -13,8 +13,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// heldAtOnce bounds the envelopes that are judged while the lane's other users wait: about half a millisecond's worth.
-const heldAtOnce = 256
+const (
+	// heldAtOnce bounds the envelopes that are judged while the lane's other users wait: about half a millisecond's worth.
+	heldAtOnce = 256
+	// inLineAtOnce bounds the calls that wait for the lane's lock, so that no crowd of connections can keep a block from it for long.
+	inLineAtOnce = 16
+)
 
 // A HeldLane has a Node's methods of the same names, for a caller that holds its lock.
 type HeldLane interface {
@@ -47,7 +51,10 @@ type publisher interface {
 	Publish(*envelope.Envelope) error
 }
 
-// atLane calls use for each candidate, with the lane's lock if there is one.
+// atLane calls use for each candidate, with the gate's lock, and the lane's if there is one.
+//
+// The lane's comes first. If a stream held the gate's while it waited, then each turn that the
+// lane's other users left to the gate would serve one stream, and not all of those that wait.
 func (g *Gate) atLane(candidates []candidate, use func(*candidate)) {
 	for part := range slices.Chunk(candidates, heldAtOnce) {
 		g.partAtLane(part, use)
@@ -56,10 +63,22 @@ func (g *Gate) atLane(candidates []candidate, use func(*candidate)) {
 
 func (g *Gate) partAtLane(candidates []candidate, use func(*candidate)) {
 	if g.lane != nil {
-		g.lane.Lock()
-		defer g.lane.Unlock()
+		g.lockLane()
+		defer g.unlockLane()
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for i := range candidates {
 		use(&candidates[i])
 	}
+}
+
+func (g *Gate) lockLane() {
+	g.inLine <- struct{}{}
+	g.lane.Lock()
+}
+
+func (g *Gate) unlockLane() {
+	g.lane.Unlock()
+	<-g.inLine
 }

@@ -1,7 +1,10 @@
 package gate
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,6 +85,44 @@ func TestManyEnvelopesWaitForTheLanesLockTogether(t *testing.T) {
 		g.AdmitRecovered(from, func() (*envelope.Envelope, error) { return v.sign("ana", buy), nil })
 		equal(t, "envelopes in the lane after a wallet's", len(v.lane), 102)
 		equal(t, "calls without the lock", v.unlocked, 0)
+	})
+}
+
+// A shutValidator's lane is busy until it is opened.
+type shutValidator struct {
+	*lockingValidator
+	open    chan struct{}
+	waiting atomic.Int64
+}
+
+func (v *shutValidator) Lane() HeldLane { return v }
+func (v *shutValidator) Unlock()        { v.open <- struct{}{} }
+
+func (v *shutValidator) Lock() {
+	v.waiting.Add(1)
+	<-v.open
+	v.waiting.Add(-1)
+}
+
+// Bug 4314. Whoever is in that line is served before the lane's other users get their next turn.
+func TestManyStreamsButNoCrowdWaitForTheLaneAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := &shutValidator{lockingValidator: &lockingValidator{queuedValidator: newQueuedValidator()}, open: make(chan struct{}, 1)}
+		g := New(v)
+		var streams sync.WaitGroup
+		for range 100 {
+			order := v.sign("ana", buy).Raw
+			streams.Go(func() { equal(t, "the verdict", admit(trusted(t), g, order), "received") })
+			synctest.Wait()
+			if !g.mu.TryLock() {
+				t.Error("a stream keeps the others out while it waits")
+				break
+			}
+			g.mu.Unlock()
+		}
+		equal(t, "streams in line", v.waiting.Load(), inLineAtOnce)
+		v.open <- struct{}{}
+		streams.Wait()
 	})
 }
 

@@ -104,21 +104,25 @@ func (g *Gate) screen(ctx context.Context, candidates []candidate, v view) []can
 	return g.siftByRoom(callerOf(ctx), candidates, v.state)
 }
 
-// siftReplays also finds the candidates' allowances. It takes the lane's lock only if there is a replay among them.
-func (g *Gate) siftReplays(candidates []candidate) []candidate {
+// recall finds what the gate remembers of the candidates and their accounts, and reports whether it has taken any before.
+func (g *Gate) recall(candidates []candidate) (hasReplay bool) {
 	for i := range candidates {
 		g.recent.fetch(candidates[i].fingerprint)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	hasReplay := false
 	for i := range candidates {
 		c := &candidates[i]
 		c.allowance, _ = g.limiter.accounts.Peek(c.Account)
 		c.isRecent = g.recent.has(c.fingerprint)
 		hasReplay = hasReplay || c.isRecent
 	}
-	if !hasReplay {
+	return hasReplay
+}
+
+// siftReplays takes the lane's lock only if there is one.
+func (g *Gate) siftReplays(candidates []candidate) []candidate {
+	if !g.recall(candidates) {
 		return candidates
 	}
 	g.atLane(candidates, func(c *candidate) {
@@ -132,11 +136,9 @@ func (g *Gate) siftReplays(candidates []candidate) []candidate {
 // siftByRoom leaves out the candidates that the lane would refuse, and those that it keeps unchecked.
 func (g *Gate) siftByRoom(from *caller, candidates []candidate, state *ledger.State) []candidate {
 	g.fetchAhead(candidates)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now, isTrusted := time.Now(), from.isTrusted()
-	rest := candidates[:0]
+	isTrusted, rest := from.isTrusted(), candidates[:0]
 	g.atLane(candidates, func(c *candidate) {
+		now := time.Now()
 		if isTrusted && g.keep(c, now) {
 			return
 		}
@@ -161,15 +163,19 @@ func (g *Gate) checkAndPublish(ctx context.Context, staked []candidate, v view) 
 // publishAll gives the lane candidates whose signatures are good. It does all that it can before it takes the lane's lock.
 func (g *Gate) publishAll(ctx context.Context, candidates []candidate, v view) {
 	g.fetchAhead(candidates) // again, since the check has taken long
+	g.renewAllowances(candidates, v.state)
+	g.atLane(candidates, func(c *candidate) { *c.verdict = g.publish(ctx, *c, v) })
+}
+
+func (g *Gate) renewAllowances(candidates []candidate, state *ledger.State) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
 	for i := range candidates {
 		if c := &candidates[i]; !c.late {
-			c.allowance, _ = g.allowanceFor(*c, v.state, now)
+			c.allowance, _ = g.allowanceFor(*c, state, now)
 		}
 	}
-	g.atLane(candidates, func(c *candidate) { *c.verdict = g.publish(ctx, *c, v) })
 }
 
 // siftByLedger gives the ledger's verdict to the candidates that are attested, or else to those that are not.

@@ -4,6 +4,7 @@ package gossip
 
 import (
 	"context"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -23,8 +24,8 @@ const (
 	maxBookNews = 64
 
 	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
-	statementsAtOnce = 128
-	envelopesAtOnce  = 1024
+	outcomesAtOnce  = 1024
+	envelopesAtOnce = 512
 
 	// A new book's orders are counted in parts of ordersAtOnce, of which partsAhead may wait.
 	ordersAtOnce = 4096
@@ -79,7 +80,7 @@ func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stat
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
 			p.tookEnvelopes(cutTime, part)
 		}
-		for part := range slices.Chunk(statements, statementsAtOnce) {
+		for part := range p.inParts(statements) {
 			p.write(func(unit.Time) { p.queue.Followed(part, terms) })
 			// Go would otherwise preempt this goroutine, most likely with the lock held. Traders, verification
 			// and the next commit would all wait until it had a core again.
@@ -91,11 +92,28 @@ func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stat
 	})
 }
 
+// inParts yields the statements of about outcomesAtOnce at a time, once admission has fetched what it will need for them.
+func (p *Publisher) inParts(statements []block.Statement) iter.Seq[[]block.Statement] {
+	return func(yield func([]block.Statement) bool) {
+		for len(statements) > 0 {
+			count := 0
+			for outcomes := 0; count < len(statements) && outcomes < outcomesAtOnce; count++ {
+				outcomes += 1 + len(statements[count].Outcomes)
+			}
+			if p.queue.ExpectOutcomes(statements[:count]); !yield(statements[:count]) {
+				return
+			}
+			statements = statements[count:]
+		}
+	}
+}
+
 func (p *Publisher) tookEnvelopes(cutTime unit.Time, envelopes []*envelope.Envelope) {
 	rules := &p.cfg.Genesis.Rules
 	var premature []*envelope.Envelope
 	messages := 0
 	for _, e := range envelopes {
+		p.queue.ExpectCommitted(e)
 		messages += len(e.Actions)
 		if admission.HeededFrom(e, rules) > cutTime {
 			premature = append(premature, e)
@@ -114,7 +132,7 @@ func (p *Publisher) tookEnvelopes(cutTime unit.Time, envelopes []*envelope.Envel
 // Fetched gives the statements of a block with that time. They came from a peer, because the book has not followed the block.
 func (p *Publisher) Fetched(cutTime unit.Time, statements []block.Statement) {
 	p.postBookNews(func() {
-		for part := range slices.Chunk(statements, statementsAtOnce) {
+		for part := range p.inParts(statements) {
 			p.write(func(now unit.Time) { p.queue.Fetched(cutTime, part, now) })
 		}
 	})

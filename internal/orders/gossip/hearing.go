@@ -61,14 +61,20 @@ func (p *Publisher) followPeers(ctx context.Context) {
 // heard takes the lock once for about so many envelopes as traders ever wait for.
 func (p *Publisher) heard(news laneNews) {
 	for rest := news.batches; len(rest) > 0 || news.carried > 0; news.carried = 0 {
+		count := 0
+		for envelopes := 0; count < len(rest) && envelopes < envelopesAtOnce; count++ {
+			for _, e := range rest[count].contents.Envelopes {
+				p.queue.Expect(e)
+			}
+			envelopes += len(rest[count].contents.Envelopes)
+		}
 		p.mu.Lock()
 		p.queue.Carried(news.carried)
 		now := unit.TimeOf(time.Now())
-		for count := 0; len(rest) > 0 && count < envelopesAtOnce; rest = rest[1:] {
-			b := rest[0]
+		for _, b := range rest[:count] {
 			p.queue.Heard(b.Origin, b.Stamp, b.contents.Envelopes, now)
-			count += len(b.contents.Envelopes)
 		}
 		p.mu.Unlock()
+		rest = rest[count:]
 	}
 }
