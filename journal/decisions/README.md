@@ -173,6 +173,7 @@
 
 ## recovery
 
+- [A quick start after a loss of power](recovery/a-quick-start.md)
 - [A backup from a running node](recovery/backup-and-restore.md)
 - [Getting a lost book back](recovery/book-recovery.md) (replaced)
 - [A backup's check makes a restore's checks, and reads all of it](recovery/checks-that-run-the-real-thing.md)

@@ -57,7 +57,8 @@ type saving struct {
 	bases atomic.Pointer[basesOf]
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
 	progress *watch.Value[float64]
-	putOff   float64 // what progress leaves out until the book has caught up; Replica.mu guards it
+	putOff   float64     // what progress leaves out until the book has caught up; Replica.mu guards it
+	written  unit.Height // see period; Replica.mu guards it
 	failure  *watch.Value[error]
 	// replaysTo is the newest block that was committed when the checkpoint was read. It is set under Replica.mu, and never beside the follower.
 	replaysTo unit.Height
@@ -76,14 +77,6 @@ type saving struct {
 type basesOf struct {
 	files []savedbook.BaseFile
 	book  weak.Pointer[match.Matcher]
-}
-
-// filesFor is nil if b is nil, or is of another book.
-func (b *basesOf) filesFor(book weak.Pointer[match.Matcher]) []savedbook.BaseFile {
-	if b == nil || b.book != book {
-		return nil
-	}
-	return b.files
 }
 
 // findSavedBook is the part of New that looks at the disk.
@@ -266,8 +259,11 @@ func (r *Replica) commitDraft(draft *savedbook.Draft) error {
 // saveCheckpoint writes and releases what has been captured.
 func (r *Replica) saveCheckpoint(ctx context.Context, height unit.Height, c *captured) error {
 	defer c.Release()
+	var bases []savedbook.BaseFile
 	newest := r.saving.bases.Load()
-	bases := newest.filesFor(c.of)
+	if newest != nil && newest.book == c.of {
+		bases = newest.files
+	}
 	draft, err := r.cfg.Disk.Store.BeginInBackground(ctx, height, c.state, bases, r.isCheckpointOverdue)
 	if err == nil {
 		defer draft.Close()
@@ -319,6 +315,7 @@ func (r *Replica) saveNextCheckpoint(ctx context.Context) error {
 			if err := r.saveCheckpoint(ctx, height, c); err != nil {
 				return err
 			}
+			r.noteWritten(height)
 			r.cfg.Logger.Info("saved the book", "height", height, "took", time.Since(began))
 			return nil
 		}

@@ -8,7 +8,6 @@ package replica
 import (
 	"context"
 	"time"
-	"weak"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -28,11 +27,12 @@ const (
 	workPerItem     = 6
 	leastPeriodWork = 4_000_000
 
-	// Slow matches make a period at most mostHaste times shorter than that. Checkpoints would only slow a starved host further.
-	mostHaste = 3
-	// A delta takes little to write, so its period may always shrink to one block for every deltaItemsPerBlock, or to
-	// periodBlocks. At the design peak that is 16 s.
-	deltaItemsPerBlock = 50_000
+	// However slow they are, a period has at least fewestBlocks, and one for every hastyItemsPerBlock orders and records. At
+	// the design peak that is 16 s. It also has twice as many as passed while the last checkpoint was written, up to
+	// mostWrittenBlocks of those. Checkpoints without a break would only slow a starved host or a full disk further.
+	fewestBlocks       = 20
+	hastyItemsPerBlock = 50_000
+	mostWrittenBlocks  = 80
 
 	// The checkpoint on disk is a period old when the next begins, and ages until that is written. So a checkpoint gives way
 	// to other work for only overduePeriods. If it takes maxPeriods, the book waits for it.
@@ -49,19 +49,20 @@ const (
 type period struct {
 	items      float64 // in the book and the ledger
 	mostBlocks unit.Height
-	isDelta    bool // as its checkpoint will be
+	written    unit.Height // the blocks that passed while the last checkpoint was
 }
 
-// shareOf is how much of the period one block takes up.
-func (p period) shareOf(work unit.Work, took time.Duration) float64 {
+// leastShare is how much of the period a block takes up, however quick its match.
+func (p period) leastShare(work unit.Work) float64 {
 	byWork := float64(work) / max(workPerItem*p.items, leastPeriodWork)
 	byBlocks := 1 / min(max(p.items/itemsPerBlock, periodBlocks), float64(p.mostBlocks))
-	least := max(byWork, byBlocks)
-	most := mostHaste * least
-	if p.isDelta {
-		most = max(most, 1/max(p.items/deltaItemsPerBlock, periodBlocks))
-	}
-	return min(max(took.Seconds()/replayBudget.Seconds(), least), most)
+	return max(byWork, byBlocks)
+}
+
+// shareOf is how much of the period a block takes up.
+func (p period) shareOf(work unit.Work, took time.Duration) float64 {
+	shortest := max(fewestBlocks, p.items/hastyItemsPerBlock, float64(2*min(p.written, mostWrittenBlocks)))
+	return max(min(took.Seconds()/replayBudget.Seconds(), 1/shortest), p.leastShare(work))
 }
 
 // beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
@@ -83,10 +84,10 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 	if progress >= 1 {
 		took = 0
 	}
-	p := period{items: float64(r.matcher.Summary().Orders) + float64(t.State.Records()), mostBlocks: rules.Blocks(mostPeriodBlocks)}
-	stretched := max(p.shareOf(t.work(), took)/catchUpStretch, 1/float64(p.mostBlocks))
-	p.isDelta = len(r.saving.bases.Load().filesFor(weak.Make(r.matcher))) > 0
-	switch share := p.shareOf(t.work(), took); {
+	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
+	p := period{items: items, mostBlocks: rules.Blocks(mostPeriodBlocks), written: r.saving.written}
+	share, stretched := p.shareOf(t.work(), took), max(p.leastShare(t.work())/catchUpStretch, 1/float64(p.mostBlocks))
+	switch {
 	case t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load():
 		r.saving.putOff += share - stretched
 		progress += stretched
@@ -97,6 +98,13 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 		r.saving.putOff = 0
 	}
 	r.saving.progress.Store(progress)
+}
+
+// noteWritten follows the writing of the checkpoint of that height.
+func (r *Replica) noteWritten(height unit.Height) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.saving.written = max(r.Position.Load().Height, height) - height
 }
 
 func (r *Replica) isCheckpointOverdue() bool { return r.saving.progress.Load() >= overduePeriods }

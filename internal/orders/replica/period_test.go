@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,15 +21,26 @@ func TestAPeriodIsAsLongAsAReplayAllows(t *testing.T) {
 	require.InDelta(t, 200, blocks(replayBudget/200), 0.01)
 	require.InDelta(t, 400, blocks(replayBudget/400), 0.01)
 	require.InDelta(t, 450, blocks(0), 0.01, "the batches on disk are bounded however fast the machine is")
-	require.InDelta(t, 150, blocks(time.Second), 0.01, "a starved host must not write ever more")
+	require.InDelta(t, 60, blocks(time.Second), 0.01, "a starved host must not write ever more")
 	require.Less(t, maxPeriods*mostPeriodBlocks, archive.KeptSteps, "a restart needs the step of every block since its checkpoint")
 
-	p.isDelta = true
-	require.InDelta(t, 100, blocks(replayBudget/100), 0.01)
-	require.InDelta(t, 64, blocks(time.Second), 0.01, "a delta may come sooner")
-	require.InDelta(t, 30, 1/p.shareOf(5*peakWork, time.Second), 0.01, "but no sooner than before in an overload")
-	p.items *= 4
-	require.InDelta(t, 240, blocks(time.Second), 0.01, "or if it is large")
+	p.written = 50
+	require.InDelta(t, 100, blocks(time.Second), 0.01, "checkpoints take at most half of the time")
+	require.InDelta(t, 90, 1/p.shareOf(5*peakWork, time.Second), 0.01, "unless the batches on disk need one sooner")
+	p.written = 500
+	require.InDelta(t, 160, blocks(time.Second), 0.01, "one that took very long does not put off the next as long")
+}
+
+func TestAPeriodIsTwiceAsLongAsTheLastCheckpointTookToWrite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		v := newValidator(t, newHistory(), 0)
+		v.outcomesSync = make(chan struct{})
+		v.trade(periodBlocks + 2 + periodBlocks/4)
+		close(v.outcomesSync)
+		synctest.Wait()
+		v.stop()
+		require.InDelta(t, 2, v.count(0, block.Header{}, time.Second), 0.01)
+	})
 }
 
 // count has the book count a block that took so long, and returns how many quick blocks that came to.
@@ -54,7 +66,7 @@ func TestNeitherSlowMatchesNorALongReplayMakeTheBookWaitForItsDiskSooner(t *test
 	bubble.Test(t, func(t *testing.T) {
 		v := newValidator(t, newHistory(), 0)
 		v.stop()
-		require.InDelta(t, mostHaste, v.count(0, block.Header{}, time.Second), 0.01)
+		require.InDelta(t, float64(periodBlocks)/fewestBlocks, v.count(0, block.Header{}, time.Second), 0.01)
 		require.InDelta(t, 1, v.count(1, block.Header{}, time.Second), 0.01)
 		v.saving.putOff = maxPeriods
 		require.InDelta(t, periodBlocks/2, v.count(0.5, block.Header{}, 0), 0.01)

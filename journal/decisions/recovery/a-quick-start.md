@@ -1,0 +1,3 @@
+# A quick start after a loss of power
+
+Status: current.
