@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/base/collector"
-	"github.com/halyard-exchange/halyard/internal/base/cores"
 	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/service"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
@@ -41,16 +40,10 @@ func nodeCommand() *cobra.Command {
 			}
 			ctx := cmd.Context()
 			logger := home.Config.Logger(cmd.ErrOrStderr())
-			// Spare threads halved the slowest blocks in one city. Across the globe a vote's wait for a core is lost in
-			// its travel, and the match that it interrupts is not. See journal/decisions/consensus/fill-latency.md.
-			if home.Genesis.Rules.Pace() > 1 {
-				cores.AddSpareThreads()
-			}
-			home.Genesis.Freeze()
+			node.TuneProcess(ctx, home, logger)
 			if took := time.Since(began); took > time.Second { // Else a start that is refused says only why.
 				logger.Info("read the genesis", "accounts", len(home.Genesis.Accounts), "took", took)
 			}
-			go collector.Pace(ctx, collector.Given(uint64(home.Config.MemoryMiB)<<20), logger)
 			return runNode(ctx, home, logger, began)
 		},
 	}

@@ -19,6 +19,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/base/collector"
+	"github.com/halyard-exchange/halyard/internal/base/cputime"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
 	"github.com/halyard-exchange/halyard/internal/consensus/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -56,12 +58,14 @@ type liar struct {
 	chunks map[int]int                // sent to each peer while dripping
 }
 
-// Run is node.Run for a validator that lies when it has been briefed to.
+// Run is node.Run for a validator that lies when it has been briefed to. Until then it must be as quick as any other,
+// so it takes over the process as `halyard node` does.
 func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	l := &liar{
 		home: home, genesis: home.Genesis, self: int(home.Self), log: log, counts: map[workload.Behaviour]int{}, chunks: map[int]int{},
 		logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: home.Config.LogLevel})),
 	}
+	node.TuneProcess(ctx, home, l.logger)
 	if err := l.loadSeats(); err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 
 	return node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
-		Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger,
+		Settings: home.Config, Dir: home.DataDir(), Record: home.Record(), Logger: l.logger, CPU: cputime.Read, Lull: collector.Lull,
 		Taps: node.Taps{
 			Control: l.tapControl, Orders: l.origin.tapOrders, Seal: l.origin.seal, Lanes: l.lanes.tap,
 			Consensus: l.consensus.tap, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
