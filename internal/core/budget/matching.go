@@ -23,8 +23,8 @@ const (
 	spareTimes    = 6
 	longestWindow = 4 * unit.Second
 
-	// The speed is that of the last recentMatches, but for the slowest. A collection or a wave of liquidations makes
-	// one match slow, and says nothing of the next.
+	// The speed is that of the last recentMatches, but for the slowest. A collection of garbage makes one match slow,
+	// and says nothing of the next.
 	recentMatches = 4
 )
 

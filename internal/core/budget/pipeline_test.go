@@ -15,10 +15,10 @@ type pipeline struct {
 	budget Budget
 	now    unit.Time
 
-	offered   unit.Work // a second
-	slowness  unit.Time // how many percent of its usual time the work of a block takes
-	extra     unit.Time // what the next block takes besides, to match and again to propose
-	lostEvery int       // one turn in so many is a liar's, whose cut is matched in vain
+	offered   unit.Work   // a second
+	slowness  unit.Time   // how many percent of its usual time the work of a block takes
+	wave      []unit.Time // what each of the next blocks takes besides to match, and twice that to propose and check
+	lostEvery int         // one turn in so many is a liar's, whose cut is matched in vain
 
 	waiting        []intake // oldest first
 	backlog        unit.Work
@@ -101,8 +101,12 @@ func (p *pipeline) cut() {
 		work += p.waiting[count].work
 	}
 	takes := func(million unit.Time) unit.Time { return million * unit.Time(work) / 1e6 * p.slowness / 100 }
+	var extra unit.Time
+	if len(p.wave) > 0 {
+		extra, p.wave = p.wave[0], p.wave[1:]
+	}
 	p.matchFrom, p.matching = p.now+crossing, work
-	p.matchUntil = p.matchFrom + takes(millionMatched) + p.extra
+	p.matchUntil = p.matchFrom + takes(millionMatched) + extra
 	proposed := p.matchUntil
 	if len(p.blocks) > 0 {
 		proposed = max(proposed, p.blocks[0].commit)
@@ -111,8 +115,7 @@ func (p *pipeline) cut() {
 		p.nextCut = proposed + lostTurn
 		return
 	}
-	commit := proposed + twoVotes + takes(millionProposed) + p.extra
-	p.extra = 0
+	commit := proposed + twoVotes + takes(millionProposed) + 2*extra
 	p.blocks, p.waiting = append(p.blocks, pipedBlock{p.now, commit, p.waiting[:count]}), p.waiting[count:]
 	p.nextCut = max(p.now+250*unit.Millisecond, p.matchUntil, commit-crossing-takes(millionMatched)*5/4)
 }
@@ -129,19 +132,21 @@ func (p *pipeline) commit() {
 // Bug 4313. Liars rest once they have wasted a turn, so five of them spoil a third of the turns for about 15 s.
 func TestACrashThatBlocksCanCarryIsNotShed(t *testing.T) {
 	for _, c := range []struct {
-		trouble         string
-		slowness, extra unit.Time
-		lostEvery       int
-		lasts           unit.Time
+		trouble   string
+		slowness  unit.Time
+		wave      []unit.Time
+		lostEvery int
+		lasts     unit.Time
 	}{
-		{"hosts that are slow", 165, 0, 0, 30 * unit.Second},
-		{"a wave of liquidations", 130, 700 * unit.Millisecond, 0, 10 * unit.Second},
-		{"a liar in every eighth turn", 100, 0, 8, 30 * unit.Second},
-		{"five liars in fifteen turns", 90, 0, 3, 15 * unit.Second},
-		{"slow hosts and a liar", 130, 0, 8, 30 * unit.Second},
+		{"hosts that are slow", 165, nil, 0, 30 * unit.Second},
+		{"a block of bankruptcies", 100, []unit.Time{600 * unit.Millisecond}, 0, 10 * unit.Second},
+		{"a wave of liquidations", 100, slices.Repeat([]unit.Time{230 * unit.Millisecond}, 5), 0, 10 * unit.Second},
+		{"a liar in every eighth turn", 100, nil, 8, 30 * unit.Second},
+		{"five liars in fifteen turns", 90, nil, 3, 15 * unit.Second},
+		{"slow hosts and a liar", 130, nil, 8, 30 * unit.Second},
 	} {
 		p := newPipeline()
-		p.slowness, p.extra, p.lostEvery = c.slowness, c.extra, c.lostEvery
+		p.slowness, p.wave, p.lostEvery = c.slowness, c.wave, c.lostEvery
 		if refused, wait := p.run(c.lasts); refused > 0 || wait > 4*unit.Second {
 			t.Errorf("with %s, %d in a thousand were refused, and work waited up to %v", c.trouble, refused, wait.Duration())
 		}

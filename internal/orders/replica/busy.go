@@ -45,6 +45,10 @@ func (g *busyGauge) shareAt(now time.Time) float64 {
 // Every book matches the same blocks, so this compares the validators' hosts. It waits for no match.
 func (r *Replica) Strain() int { return strainOf(r.matching.read(time.Now())) }
 
+// closingWork is the work that takes as long to match as a fill that closes a position unasked. A block has those however
+// little it reads. If their time counted against its orders, a wave of liquidations would shed orders that cost little.
+const closingWork unit.Work = 5
+
 // A tally adds up the matches of blocks that may trade. It is safe for concurrent use.
 type tally struct {
 	mu   sync.Mutex
@@ -53,12 +57,18 @@ type tally struct {
 }
 
 func (all *tally) add(t trial) {
-	if t.State.CancelOnly() {
+	if t.Header.CancelOnly {
 		return
+	}
+	work := t.work()
+	for i := range t.Fills {
+		if t.Fills[i].Taker.Order == 0 {
+			work += closingWork
+		}
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.work, all.took = all.work+t.work(), all.took+t.took
+	all.work, all.took = all.work+work, all.took+t.took
 }
 
 // TakeMatched is the work and the time of those since it was last called. It waits for no match.

@@ -4,6 +4,10 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/core/ledger"
+	"github.com/halyard-exchange/halyard/internal/core/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
 )
 
 func TestTheGaugeFollowsTheShareOfTimeThatIsBusy(t *testing.T) {
@@ -35,5 +39,22 @@ func TestStrainFallsByFourWithEachHalving(t *testing.T) {
 		if got := strainOf(share); got != want {
 			t.Errorf("a share of %v is a strain of %d, want %d", share, got, want)
 		}
+	}
+}
+
+func TestTheBooksSpeedCountsLiquidationsAndNoCancelOnlyBlock(t *testing.T) {
+	var r Replica
+	for _, isCancelOnly := range []bool{false, true, false} {
+		r.matched.add(trial{took: time.Second, Result: &match.Result{Result: &ledger.Result{
+			Header: block.Header{CancelOnly: isCancelOnly},
+			Body:   block.Body{Usage: []block.Usage{{Work: 30}, {Work: 70}}},
+			Fills:  []block.Fill{{Taker: block.Party{Order: 1}}, {Kind: block.Liquidation}},
+		}}})
+	}
+	if work, took := r.TakeMatched(); work != 2*(100+closingWork) || took != 2*time.Second {
+		t.Errorf("it has matched %d in %v", work, took)
+	}
+	if work, took := r.TakeMatched(); work != 0 || took != 0 {
+		t.Errorf("since then it has matched %d in %v", work, took)
 	}
 }
