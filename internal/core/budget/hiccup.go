@@ -51,7 +51,7 @@ func (w *Window) Counted(backlog, size unit.Work, waited unit.Time) unit.Work {
 	if w.hadRoom && w.isHiccup(waited) {
 		w.excused = max(w.excused, w.work.During(waited)*excusedPercent/100)
 	}
-	if w.speedTells() {
+	if w.speedTells {
 		w.excused = min(w.excused, max(w.matchSpeed.During(longestBacklog)-size, 0))
 	}
 	w.excused = min(w.excused, backlog)

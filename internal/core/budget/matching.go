@@ -16,8 +16,8 @@ const (
 	busiestPercent = 70
 	// longestMatch is how long a cut should take to match. A slower host must match it within its round too.
 	longestMatch = 700 * unit.Millisecond
-	// Below tellingPercent much of the time is the fixed cost of a block, and says little of what larger ones would take.
-	tellingPercent = 25
+	// Much of a match that is shorter than tellingMatch is the fixed cost of a block, and says little of what larger ones would take.
+	tellingMatch = 60 * unit.Millisecond
 
 	// What the book could match beyond its present load counts spareTimes more, until the window lasts longestWindow.
 	spareTimes    = 6
@@ -45,12 +45,7 @@ func (w *Window) NoteMatch(work unit.Work, took unit.Time) {
 	for _, m := range w.matches {
 		rest.work, rest.took = rest.work+m.work, rest.took+m.took
 	}
-	w.matchSpeed = max(rest.speed(), minShared)
-}
-
-// speedTells reports whether the book is busy enough to show what it can do. Otherwise its speed is too low, if anything.
-func (w *Window) speedTells() bool {
-	return w.matchSpeed > 0 && 100*w.work >= tellingPercent*w.matchSpeed
+	w.matchSpeed, w.speedTells = max(rest.speed(), minShared), rest.took >= (recentMatches-1)*tellingMatch
 }
 
 // expectedOfBook is more than the book should carry for long, if it has speed to spare. It then drains a backlog by itself

@@ -88,3 +88,19 @@ func TestDearWorkIsHeldToShortBlocksByTheTimeOfItsMatches(t *testing.T) {
 		}
 	})
 }
+
+// The fixed cost of an empty block is no sign of a slow book.
+func TestTheWindowStaysOpenWhenTheLoadEnds(t *testing.T) {
+	f := newFlow()
+	for block := range 40 {
+		rate, took := peak, promptly/3
+		if block >= 20 {
+			rate, took = 100, 5*unit.Millisecond
+		}
+		f.commit(promptly, rate, 0)
+		f.NoteMatch(rate.During(promptly), took)
+		if block >= 20 && f.size() < peak.During(2*unit.Second) {
+			t.Fatalf("%d blocks later the window is %d", block-20, f.size())
+		}
+	}
+}

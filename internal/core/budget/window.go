@@ -46,7 +46,8 @@ type Window struct {
 
 	// See matching.go.
 	matches    [recentMatches]timedMatch // newest first
-	matchSpeed unit.Work                 // a second of matching, or 0 before the first
+	matchSpeed unit.Work                 // a second of matching
+	speedTells bool                      // The book is busy enough to show what it can do. Otherwise that speed is too low, if anything.
 }
 
 // Committed notes a block with a cut of that time.
@@ -94,7 +95,7 @@ func (w *Window) CutWork(b Budget, coresAreFull bool) unit.Work {
 	}
 	work := min(speed(b, w.work, w.expected(b), coresAreFull).During(blockTime)+w.excused/backlogParts, b.BlockWork())
 	most := w.matchSpeed.During(longestMatch)
-	if !w.speedTells() {
+	if !w.speedTells {
 		most = max(most, lane.MaxBlockWork)
 	}
 	return min(work, most, lane.HardBlockWork)
@@ -116,7 +117,7 @@ func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
 // expected is the work a second that the budget promises, as far as the book keeps up. While the book is too idle
 // to show what it can do, that is guessed from the fills.
 func (w *Window) expected(b Budget) unit.Work {
-	if w.speedTells() {
+	if w.speedTells {
 		return min(b.Total, w.expectedOfBook())
 	}
 	if w.fills > 0 {
