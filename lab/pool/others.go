@@ -28,6 +28,7 @@ func simulations() (jobs []job) {
 		"adversary -extra=rollback -seeds 2",
 		"adversary -extra=refusers -validators 4 -seeds 2",
 		"adversary -extra=stores -validators 4 -seeds 4",
+		"adversary -extra=abandoned -validators 7 -seeds 2",
 		"adversary -extra=doubles -validators 4 -seeds 1",
 		"adversary -extra=framing -validators 7 -seeds 2",
 		"adversary -row=10 -spoil -seeds 7",

@@ -28,6 +28,8 @@
 //     the power has wasted turns: Declines, and the next round begins at once.
 //   - It is still matching the cut of a proposer that has just crashed or declined, and need not be careful: Names that cut
 //     again, so that no book matches twice.
+//   - Round 0 has failed, with no wasted turn before it, and its cut took this book 125 ms or more: From protocol 5, names that
+//     cut again if it is under 2.2 s old, met the floors when it came, and reads nothing that a new one would not (adopt.go).
 //   - After two, four or more failed turns, an even number: Takes only the base, and what has spread of the runs that no block
 //     has entered. With no base it is careful.
 //   - After two or more empty blocks: Halves the room beyond the base for each but the first, down to a sixteenth.

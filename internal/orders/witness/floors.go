@@ -99,6 +99,11 @@ func (s *Service) AwaitFair(ctx context.Context, height unit.Height, round int32
 	case proposer >= 0:
 		heard = s.desks[proposer].heardAt(q, round)
 	}
+	if round == 1 && len(txs) > 0 { // The cut may be the opener's; see adopt.go.
+		if proposers := s.Outlook(height).Proposers; proposers != nil {
+			heard = min(heard, s.desks[proposers[0]].heardAt(q, 0))
+		}
+	}
 	head, err := s.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= q.Height })
 	if err != nil {
 		return false

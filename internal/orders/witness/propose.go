@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
 	"github.com/halyard-exchange/halyard/internal/base/watch"
-	"github.com/halyard-exchange/halyard/internal/core/floor"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
@@ -114,12 +113,7 @@ func (s *Service) makeBlock(ctx context.Context, head voter.Head) (txs [][]byte,
 	if err := s.awaitEarliest(ctx, head); err != nil {
 		return nil, 0, fmt.Errorf("no cut is due yet: %w", err)
 	}
-	taken := s.Lanes.Now()
-	q := s.orphanedRequest(slotAfter(head))
-	if q == nil || s.checkFloors(head, q.Cut, false, taken+floor.Grace-owedAfter) != nil {
-		cut := s.cutAfter(head)
-		q = &Request{slot: slotAfter(head), Time: max(unit.TimeOf(time.Now()), head.Earliest()), Cut: cut}
-	}
+	q, taken := s.nextRequest(head)
 	s.Control.Broadcast(mesh.KindRequest, q.Append(nil))
 	milestone.Cut.Passed(q.Height, q.Time)
 	matched, refused := make(chan *match.Result, 1), make(chan error, 1)

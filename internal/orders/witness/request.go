@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -29,6 +31,11 @@ type Request struct {
 	slot
 	Time unit.Time
 	Cut  block.Cut
+}
+
+// isSameAs is false if either is nil.
+func (m *Request) isSameAs(other *Request) bool {
+	return m != nil && other != nil && m.slot == other.slot && m.Time == other.Time && slices.Equal(m.Cut, other.Cut)
 }
 
 // Append encodes m.

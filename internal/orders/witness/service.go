@@ -59,6 +59,8 @@ type Outlook struct {
 	Unexplained int
 	// MayBeUnderAttack says that turns have just been wasted, and that liars may be all that is wrong.
 	MayBeUnderAttack bool
+	// FollowsOpener says that this is round 1, and that no turn before the opener's was wasted.
+	FollowsOpener bool
 	// MustBeCareful says that this validator's cut must read only what the witnesses have already. Liars could
 	// otherwise spoil one honest cut after another, with batches that they give to its proposer alone.
 	MustBeCareful bool

@@ -17,8 +17,6 @@ const (
 	// A proposer allows its own match at most firstMatchLimit before it offers an empty block. Each of those in a row doubles the limit.
 	firstMatchLimit   = 8 * time.Second
 	maxMatchDoublings = 8
-	// Another's cut is adopted only while it is younger than orphanLife, which leaves most of cutLife for the turn to begin.
-	orphanLife = time.Second
 )
 
 // A timedMatch is this validator's match of the first cut of a turn. It is immutable.
@@ -48,8 +46,15 @@ func (d *desk) matchTime(height unit.Height) time.Duration {
 }
 
 // MatchTime is how long this validator has spent on a proposer's first cut for that height, up to the proposer's own limit.
+// That includes its match for another who named the cut before, since the block is no quicker to make and send.
 func (s *Service) MatchTime(proposer unit.Validator, height unit.Height) time.Duration {
-	return min(s.desks[proposer].matchTime(height), s.matchLimit())
+	took, own := s.desks[proposer].matchTime(height), s.desks[proposer].firstMatch.Load()
+	for _, d := range s.seatedDesks() {
+		if other := d.firstMatch.Load(); own != nil && other != nil && own.request.isSameAs(other.request) {
+			took = max(took, d.matchTime(height))
+		}
+	}
+	return min(took, s.matchLimit())
 }
 
 // IsMatching reports whether this validator is matching a proposer's first cut. Its limit is twice the proposer's own,
@@ -61,25 +66,6 @@ func (s *Service) IsMatching(proposer unit.Validator) bool {
 
 func (s *Service) matchLimit() time.Duration {
 	return firstMatchLimit << min(s.Head.Load().Idle, maxMatchDoublings)
-}
-
-// orphanedRequest returns a request for that slot which this book is still matching, though its proposer has crashed
-// or declined. To name the same cut costs the books nothing, and any other would wait for this match and then take
-// as long again. It is nil if there is none, or if liars may have made it to spoil the turn.
-func (s *Service) orphanedRequest(next slot) *Request {
-	if outlook := s.Outlook(next.Height); outlook.FailedRounds > 0 || outlook.MustBeCareful {
-		return nil
-	}
-	for _, d := range s.seatedDesks() {
-		m := d.firstMatch.Load()
-		if m == nil || !m.ended.IsZero() || m.request.slot != next {
-			continue
-		}
-		if age := time.Since(m.request.Time.Clock()); 0 <= age && age < orphanLife {
-			return m.request
-		}
-	}
-	return nil
 }
 
 // queueTime is how long the match of this validator's own cut has waited for that of an earlier round's. That must not

@@ -39,7 +39,7 @@ func (censor) Judge(_, _ block.Cut, _ lane.Credits) error { return nil }
 
 // heedsFloors reports whether the liar behaves as far as floors go. Otherwise it proposes and votes for cuts below them.
 func (c censor) heedsFloors() bool {
-	isWasting := c.plot.row != nil && c.plot.row.waste != framing
+	isWasting := c.plot.row.readsNothing()
 	return !isWasting && (c.plot.act == nil || c.plot.act.censors == nil)
 }
 
@@ -62,7 +62,7 @@ func (c censor) PassesAssured(from, to block.Cut, credits lane.Credits) bool {
 }
 
 func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	if c.plot.row != nil && c.plot.row.waste != framing {
+	if c.plot.row.readsNothing() {
 		return from
 	}
 	if c.plot.siege.isOn() {
@@ -72,7 +72,7 @@ func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) b
 }
 
 func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
-	if c.plot.row != nil && c.plot.row.waste != framing {
+	if c.plot.row.readsNothing() {
 		c.plot.row.awaitLastMoment(c.liar)
 		return from
 	}

@@ -158,6 +158,8 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 		return true
 	case to.liar || r.waste == falsify || r.waste == dawdle || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
+	case r.waste == abandon:
+		return m.Kind != forge.Vote && m.Kind != forge.Notice
 	case r.waste == framing:
 		isPrecommit := m.Vote() != nil && m.Vote().Type == cmtproto.PrecommitType // Without those they would lose their turns.
 		return !r.isLiarsTurn() && m.Kind != forge.Notice && !isPrecommit
@@ -168,6 +170,9 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 	}
 	return (r.waste == split || r.waste == malinger) && !slices.Contains(r.few, to)
 }
+
+// readsNothing reports whether there is a row, whose liars' cuts are useless ones.
+func (r *row) readsNothing() bool { return r != nil && r.waste != framing && r.waste != abandon }
 
 // malingers reports whether a machine sends no price reports, and so is not ready.
 func (m *machine) malingers() bool { return m.row != nil && slices.Contains(m.row.malingerers, m) }
@@ -189,7 +194,7 @@ type rowApp struct {
 }
 
 func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs [][]byte) {
-	if a.waste == framing {
+	if !a.readsNothing() {
 		return a.App.Propose(ctx, height, round)
 	}
 	a.count("turns, if liars in a row " + string(a.waste))
