@@ -25,6 +25,8 @@ type Monitor interface {
 	Declines() bool
 	// NextUp says that this validator has given up the round before its own.
 	NextUp()
+	// Polka says that this validator has precommitted a block at that height, so one more step should decide it.
+	Polka(height uint64)
 	// Caught delivers a proven lie.
 	Caught(conduct.Lie)
 }
@@ -50,6 +52,7 @@ func (trusting) MatchTime(int, uint64) time.Duration { return 0 }
 func (trusting) Expect(Turn)                         {}
 func (trusting) Declines() bool                      { return false }
 func (trusting) NextUp()                             {}
+func (trusting) Polka(uint64)                        {}
 func (trusting) Caught(conduct.Lie)                  {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has checked,

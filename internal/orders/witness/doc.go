@@ -53,8 +53,8 @@
 //
 // # Overlapping the vote
 //
-// The matching of block H+1 overlaps the vote on H. The next proposer times its cut so that its block is ready as H commits
-// (witness/timing.go), and witnesses match it on top of their uncommitted match of H. If another block wins H, both are undone.
+// The matching of block H+1 overlaps the vote on H. The next proposer times its cut by H's proposal or polka, so that its block
+// is ready as H commits (witness/timing.go), and witnesses match it on top of their uncommitted match of H. If another block wins H, both are undone.
 // However slow the vote on H, the block is proposed if its cut is under 2.5 s old. After a match of 125 ms or more, the next
 // proposer does not wait for H's proposal, but may begin as soon as it has matched H itself.
 //

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 const (
@@ -61,7 +62,7 @@ func (s *Service) Prepare(expected voter.Head) {
 		defer release()
 		defer s.Lanes.Hurry()()
 		s.awaitCutTime(ctx, expected)
-		if !s.Lanes.Behind() { // Otherwise every book would match a cut that is short, and the turn is likely to be declined.
+		if ctx.Err() == nil && !s.Lanes.Behind() { // Otherwise every book would match a cut that is short, and the turn is likely to be declined.
 			e.txs, e.cutTime, _ = s.makeBlock(ctx, expected) // Propose tries again, and says why it fails.
 		}
 	}()
@@ -90,16 +91,24 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 		<-e.done
 		// A fresher cut would have every book undo this match and make a larger one, while no block commits.
 		if e.txs != nil && turnBegan.Sub(e.cutTime.Clock()) < cutLife {
-			s.ownCuts.proposed(e.Height, e.cutTime)
+			s.noteOwnProposal(e.txs)
 			return e.txs, nil
 		}
 	}
 	s.abandon()
-	txs, cutTime, err := s.makeBlock(ctx, head)
+	txs, _, err := s.makeBlock(ctx, head)
 	if err == nil {
-		s.ownCuts.proposed(head.Height+1, cutTime)
+		s.noteOwnProposal(txs)
 	}
 	return txs, err
+}
+
+// noteOwnProposal stands in for NoteProposed, which hears only of the others'. This validator may open the next height too.
+func (s *Service) noteOwnProposal(txs [][]byte) {
+	if header, err := wire.Decode[block.Header](txs[0]); err == nil {
+		s.timing.proposed(header, s.regionOf(s.Self), time.Now())
+		s.ownCuts.proposed(header.Height, header.Time)
+	}
 }
 
 // makeBlock takes a cut after head, asks everyone to witness it, and returns this validator's own match.

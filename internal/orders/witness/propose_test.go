@@ -58,3 +58,39 @@ func TestTheNextCutIsTimedToBeMatchedAsItsParentCommits(t *testing.T) {
 		t.Errorf("after a parent that has yet to be proposed, the cut waits %v", got)
 	}
 }
+
+func TestACutWaitsForItsParentsPolkaIfTheLastStepLeavesTimeForItsMatch(t *testing.T) {
+	const ms = time.Millisecond
+	for match, wantAfterPolka := range map[time.Duration]time.Duration{80 * ms: 50 * ms, 200 * ms: -100 * ms} {
+		var clock timing
+		now, header := time.Unix(1000, 0), block.Header{Body: unit.Hash{1}}
+		propose := func() {
+			header.Height++
+			header.Time++
+			clock.proposed(&header, "far", now)
+		}
+		clock.matched(match, match)
+		for _, lastStep := range []time.Duration{140 * ms, 900 * ms, 150 * ms} {
+			propose()
+			now = now.Add(200 * ms)
+			clock.sawPolka(header.Height, now)
+			now = now.Add(lastStep)
+			clock.committed(header.Time, now)
+		}
+		propose()
+		now = now.Add(time.Second) // One voter is slow.
+		clock.sawPolka(header.Height-1, now)
+		if !clock.nextCut(header.Time, now).After(now) || !clock.nextCut(header.Time+1, now).After(now) {
+			t.Errorf("with matches of %v, the cut does not wait for the polka", match)
+		}
+		clock.sawPolka(header.Height, now)
+		if got := clock.nextCut(header.Time, now).Sub(now); got != wantAfterPolka {
+			t.Errorf("with matches of %v, the cut is due %v after the polka", match, got)
+		}
+		clock.matched(300*ms, 300*ms)
+		clock.matched(300*ms, 300*ms)
+		if propose(); clock.nextCut(header.Time, now).After(now) {
+			t.Error("a cut whose match takes as long as the whole vote waits")
+		}
+	}
+}

@@ -5,6 +5,7 @@ package witness
 // A block cannot be proposed before its parent has committed. One that is ready sooner only grows stale, and every
 // order in the next cut waits that much longer. So the cut is taken just in time for the block to be ready then.
 // The votes on a block take much the same time after its proposal has come here, for all proposers of one region.
+// While every vote is needed they wait for whichever host is slow just then, and only the last step can be foretold.
 
 import (
 	"context"
@@ -22,6 +23,8 @@ const (
 	// of the same region. The next match is guessed from the last timedAlike.
 	timedBlocks = 24
 	timedAlike  = 3
+	// stepPoll is how often a proposer looks for the step of the vote that its cut waits for.
+	stepPoll = 3 * time.Millisecond
 )
 
 // timing is safe for concurrent use.
@@ -30,6 +33,7 @@ type timing struct {
 	sketch    sketchTime
 	proposal  proposalTime
 	votes     []voteTime      // newest first
+	lastSteps []voteTime      // from the polka to the commit; newest first
 	witnessed []time.Duration // how long the matches took here, with their saving; newest first
 	match     time.Duration   // the last of those, without it
 }
@@ -42,12 +46,14 @@ type sketchTime struct {
 
 // A proposalTime is when the newest block, or its sketch, came.
 type proposalTime struct {
+	height unit.Height
 	cut    unit.Time
 	region string // its proposer's
 	came   time.Time
+	polka  time.Time // when this validator saw a quorum's prevotes for it, or zero
 }
 
-// A voteTime is the time from a proposal's coming to its commit here.
+// A voteTime is the time from a proposal's coming, or its polka, to its commit here.
 type voteTime struct {
 	region string
 	took   time.Duration
@@ -65,17 +71,32 @@ func (t *timing) proposed(header *block.Header, region string, now time.Time) {
 	if t.proposal.cut == header.Time {
 		return
 	}
-	t.proposal = proposalTime{header.Time, region, now}
+	t.proposal = proposalTime{height: header.Height, cut: header.Time, region: region, came: now}
 	if t.sketch.body == header.Body {
 		t.proposal.came = t.sketch.came
+	}
+}
+
+// NotePolka says that a quorum has prevoted for a block at that height.
+func (s *Service) NotePolka(height unit.Height) { s.timing.sawPolka(height, time.Now()) }
+
+func (t *timing) sawPolka(height unit.Height, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.proposal.height == height {
+		t.proposal.polka = now
 	}
 }
 
 func (t *timing) committed(cut unit.Time, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.proposal.cut == cut {
-		t.votes = withLatest(t.votes, voteTime{t.proposal.region, now.Sub(t.proposal.came)}, timedBlocks)
+	if t.proposal.cut != cut {
+		return
+	}
+	t.votes = withLatest(t.votes, voteTime{t.proposal.region, now.Sub(t.proposal.came)}, timedBlocks)
+	if !t.proposal.polka.IsZero() {
+		t.lastSteps = withLatest(t.lastSteps, voteTime{t.proposal.region, now.Sub(t.proposal.polka)}, timedBlocks)
 	}
 }
 
@@ -96,35 +117,62 @@ func (s *Service) LastMatch() time.Duration {
 	return s.timing.match
 }
 
-// nextCut is when to take the cut that follows one which was taken at that time and has not yet committed.
+// nextCut is when to take the cut that follows one which was taken at that time and has not yet committed. While that
+// depends on a step which has yet to come, it is after now.
 //
-// It errs early, since the vote waits for witnesses that are slower than this one. So it goes by the
-// quickest of the recent votes, and allows a quarter more than the usual match.
+// It goes by the last step of the vote that leaves about enough time for the match. It errs early, since the vote waits for
+// witnesses that are slower than this one. So it allows a quarter more than the usual match.
 func (t *timing) nextCut(parentCut unit.Time, now time.Time) time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.votes) == 0 || len(t.witnessed) == 0 {
 		return now
 	}
-	votingBegan, alike := now, t.votes // It may have yet to be proposed.
+	parent := proposalTime{came: now} // It may have yet to be proposed.
 	if t.proposal.cut == parentCut {
-		votingBegan = t.proposal.came
-		isElsewhere := func(v voteTime) bool { return v.region != t.proposal.region }
-		if ofRegion := slices.DeleteFunc(slices.Clone(t.votes), isElsewhere); len(ofRegion) > 0 {
-			alike = ofRegion
+		parent = t.proposal
+	}
+	match := medianOf(t.witnessed)
+	lead := match * 5 / 4
+	if steps := timesAlike(t.lastSteps, parent); len(steps) > 0 && medianOf(steps) >= match*3/4 {
+		if parent.polka.IsZero() {
+			return now.Add(stepPoll)
 		}
+		return parent.polka.Add(medianOf(steps) - lead)
 	}
-	quickVote := alike[0].took
-	for _, v := range alike[:min(len(alike), timedAlike)] {
-		quickVote = min(quickVote, v.took)
+	if !parent.polka.IsZero() {
+		return now
 	}
-	usualMatch := slices.Sorted(slices.Values(t.witnessed))[len(t.witnessed)/2]
-	return votingBegan.Add(quickVote - usualMatch*5/4)
+	return parent.came.Add(slices.Min(timesAlike(t.votes, parent)) - lead)
 }
 
-// awaitCutTime waits until it is time for the cut after parent, or until parent's height has been decided.
+// timesAlike lists the newest times of blocks from a proposal's region, or else of any.
+func timesAlike(votes []voteTime, p proposalTime) (times []time.Duration) {
+	isAlike := func(v voteTime) bool { return p.cut != 0 && v.region == p.region }
+	anyWillDo := !slices.ContainsFunc(votes, isAlike)
+	for _, v := range votes {
+		if len(times) < timedAlike && (anyWillDo || isAlike(v)) {
+			times = append(times, v.took)
+		}
+	}
+	return times
+}
+
+func medianOf(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
+}
+
+// awaitCutTime waits until it is time for the cut after parent, or until parent's height has been decided, or ctx ends.
 func (s *Service) awaitCutTime(ctx context.Context, parent voter.Head) {
-	ctx, cancel := context.WithDeadline(ctx, s.timing.nextCut(parent.State.Time(), time.Now()))
-	defer cancel()
-	_, _ = s.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= parent.Height })
+	isDecided := func(h voter.Head) bool { return h.Height >= parent.Height }
+	for ctx.Err() == nil && !isDecided(s.Head.Load()) {
+		now := time.Now()
+		left := s.timing.nextCut(parent.State.Time(), now).Sub(now)
+		if left <= 0 {
+			return
+		}
+		briefly, cancel := context.WithTimeout(ctx, min(left, stepPoll))
+		_, _ = s.Head.Await(briefly, isDecided)
+		cancel()
+	}
 }
