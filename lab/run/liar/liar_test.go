@@ -204,8 +204,11 @@ func TestALiarThatNeverVotesShowsUpOnlyForATurnThatItStillNeeds(t *testing.T) {
 	if lieSince(0); showsUp(1) {
 		t.Error("it votes as its spell begins")
 	}
-	if lieSince(time.Minute); !showsUp(2) || !showsUp(2) || showsUp(3) {
-		t.Error("it does not send every peer just one vote")
+	if lieSince(time.Minute); !showsUp(2) {
+		t.Error("it does not show up")
+	}
+	if !showsUp(2) || showsUp(3) {
+		t.Error("it does not send every peer just that one vote")
 	}
 	c.shownAt = time.Time{}
 	if l.told.Store(workload.StallBeyond, true); showsUp(4) {
