@@ -26,6 +26,8 @@
 // is held back, and carried only if no other lane gets it into a block (standby.go).
 // So is the retry of a cancel, while blocks are slow (retries.go).
 //
+// After a restart of all, cancels are kept until the book shows which of them matter (outage.go).
+//
 // Most cancels that are kept are never carried, so their signatures may be
 // left unchecked until they are (kept.go).
 //

@@ -10,7 +10,8 @@ package admission
 //   - and after that too, if its order was signed in the halt. Only a later block can place such an order, and this
 //     validator hears of those.
 //
-// Like any early cancel, it goes first as soon as its order appears.
+// Like any early cancel, it goes first as soon as its order appears. None of this is for a validator that has lost its
+// book or missed blocks, which may learn of the order too late.
 
 import (
 	"cmp"
@@ -42,7 +43,7 @@ func (q *Queue) doubtMayWait(t target) bool {
 	hasEnded := o.firstCut != 0
 	isAHalt := q.isLongAgo(o.lastCut, cmp.Or(o.firstCut, q.lastTick))
 	mayHaveForgotten := hasEnded && q.terms.CutTime > o.firstCut+maxBookLag // what it heard of the orders from the halt
-	if !isAHalt || mayHaveForgotten || t.isWide() || q.orders.isRemembered(t) {
+	if !isAHalt || !q.terms.IsLevel || mayHaveForgotten || t.isWide() || q.orders.isRemembered(t) {
 		return false
 	}
 	signed := t.order.Time()

@@ -26,7 +26,7 @@ func newOutageRig(t *testing.T) outageRig {
 
 // commit tells the lane of a cut, and lets it look at what it keeps.
 func (r outageRig) commit(cut unit.Time, cancelOnly bool) {
-	r.SetTerms(Terms{Rate: rate, Total: 60 * rate, Room: 6 * rate, CutTime: cut, CancelOnly: cancelOnly})
+	r.SetTerms(Terms{Rate: rate, Total: 60 * rate, Room: 6 * rate, CutTime: cut, CancelOnly: cancelOnly, IsLevel: true})
 	r.wait(lookInterval + tick)
 }
 
@@ -86,10 +86,18 @@ func TestAValidatorThatWasAwayAloneDoubtsTheOrdersOfThatTimeOnceItHasTheirBlocks
 	r := newOutageRig(t)
 	started, e := r.now-lookInterval-tick, r.cancelOf(10*unit.Second)
 	for cut := r.lastCut; cut < started+unit.Second; cut += unit.Second / 4 {
-		r.SetTerms(Terms{Rate: rate, CutTime: cut})
+		r.SetTerms(Terms{Rate: rate, CutTime: cut, IsLevel: true})
 	}
 	r.wait(lookInterval + tick)
 	require.True(t, r.hasCarried(e))
+}
+
+func TestAValidatorThatHasMissedBlocksKeepsNoDoubtfulCancelInAnOutage(t *testing.T) {
+	r := newOutageRig(t)
+	kept := r.cancelOf(10 * unit.Second)
+	r.SetTerms(Terms{Rate: rate, CutTime: r.lastCut})
+	r.wait(lookInterval + tick)
+	require.True(t, r.hasCarried(kept) && r.hasCarried(r.cancelOf(11*unit.Second)))
 }
 
 func TestNoDoubtfulCancelIsRefusedAfterAnOutageForWantOfRoomToKeepIt(t *testing.T) {

@@ -71,6 +71,8 @@ type Terms struct {
 	InHiccup bool
 	// ReceiptsAreLate says that a cancel in this lane has waited in vain to be assured, and still waits.
 	ReceiptsAreLate bool
+	// IsLevel says that the validator started with a saved book, and that the others' books are not well beyond its ledger.
+	IsLevel bool
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.

@@ -16,9 +16,10 @@ import (
 type reloader struct {
 	*holdings
 
-	diskWake signal      // the book may need batches that were saved before the last start
-	reloaded unit.Height // the last block whose batches have been read back
-	reloadTo unit.Height // see Rebuilding; the disk may have blocks up to here that this run saved
+	diskWake    signal      // the book may need batches that were saved before the last start
+	hasRecalled bool        // there is a saved book
+	reloaded    unit.Height // the last block whose batches have been read back
+	reloadTo    unit.Height // see Rebuilding; the disk may have blocks up to here that this run saved
 }
 
 // Recall tells of a block that was committed before the last start, and that the saved book has to follow again.
@@ -26,6 +27,7 @@ type reloader struct {
 func (g *reloader) Recall(height unit.Height, cut block.Cut, usage []block.Usage) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.hasRecalled = true
 	g.store.Recall(height, cut, g.now())
 	g.store.Vouch(height, usage)
 	g.cfg.Cuts.Committed(height, cut, 0)

@@ -88,3 +88,19 @@ func TestABookIsNotGivenUpWhileItsOwnDiskIsBeingRead(t *testing.T) {
 		t.Error("it gave up a block whose batches are on its own disk")
 	}
 }
+
+func TestAValidatorIsLevelOnlyWithASavedBookAndUntilAThirdOfTheBooksAreFarAhead(t *testing.T) {
+	g := stepped(4)[0]
+	want := func(isLevel bool, when string) {
+		t.Helper()
+		if g.isLevel() != isLevel {
+			t.Errorf("%s, isLevel is %v", when, !isLevel)
+		}
+	}
+	want(false, "with no saved book")
+	g.Recall(0, make(block.Cut, 4), nil)
+	g.peers[1].book, g.peers[2].book = 1000, 2
+	want(true, "on the word of one")
+	g.peers[2].book = 1000
+	want(false, "on the word of two")
+}

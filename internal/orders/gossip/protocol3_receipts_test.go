@@ -243,12 +243,12 @@ func TestACancelThatABlockTookTooSoonIsDoubtedAndCarriedAgain(t *testing.T) {
 	p.committed(2, ledger, nil, 0, 0)
 	p.Took(ledger.time, []*envelope.Envelope{e}, nil, nil)
 	(<-p.bookNews)()
-	p.tick(0, 0)
+	p.tick(0, 0, false)
 	p.require(admission.Doubtful, e, "no block can heed it yet")
 
 	ledger.time++
 	p.committed(3, ledger, nil, 0, 0)
-	p.tick(0, 0)
+	p.tick(0, 0, false)
 	batches, _ := p.sealWaiting(true)
 	require.Len(t, batches, 1)
 	require.Equal(t, e.Fingerprint, batches[0].Contents.Envelopes[0].Fingerprint)

@@ -90,7 +90,7 @@ func TestAnotherLanesCancelIsSavedInAHaltOrAtAStopAndCarriedUnlessItCommits(t *t
 				batch := other.Seal(unit.TimeOf(time.Now()))
 				p.holds([]*lane.Checked{&batch})
 				if !c.stops {
-					p.tick(0, unit.TimeOf(time.Now()))
+					p.tick(0, unit.TimeOf(time.Now()), false)
 					time.Sleep(2 * time.Second)
 				}
 				require.NoError(t, p.saveCancels())

@@ -145,7 +145,7 @@ func TestACancelThatWaitsBehindAnEarlierIncarnationIsCarriedInAnotherLane(t *tes
 		pushNew(t, nodes[lyingLane], lanetest.Orders)
 		require.False(t, objectsToItsOwnCut(peer), "it was not called received in that lane")
 
-		peer.tick(0, 0)
+		peer.tick(0, 0, false)
 		batches, _ := peer.sealWaiting(true)
 		require.True(t, cancelsIn(batches)(cancel))
 	})
@@ -198,7 +198,7 @@ func TestACutPassesOverEarlierRunsIfNoLaneCanCarryACancel(t *testing.T) {
 		require.Equal(t, from, holder.StartAfter(from), "a peer may yet carry the cancel")
 
 		time.Sleep(skipRunsAfter.Duration() + time.Millisecond)
-		holder.tick(0, unit.TimeOf(time.Now()))
+		holder.tick(0, unit.TimeOf(time.Now()), false)
 		cut := holder.Choose(holder.StartAfter(from), nil, lane.MaxBlockWork)
 		require.NoError(t, holder.Judge(from, cut, nil))
 		require.False(t, holder.PassesAssured(from, cut, nil), "it objects to its own cut")

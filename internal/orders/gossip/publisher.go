@@ -227,9 +227,9 @@ func tipOf(cut block.Cut, origin unit.Validator) block.Tip {
 }
 
 // tick gives the backlog of all lanes, and the time since which a quorum has been heard from.
-func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time) {
+func (p *Publisher) tick(backlog lane.Work, quorumHeard unit.Time, isLevel bool) {
 	p.write(func(now unit.Time) {
-		p.backlog = backlog
+		p.backlog, p.terms.IsLevel = backlog, isLevel
 		p.updateTerms()
 		p.queue.HeardQuorum(quorumHeard, now)
 		p.queue.Tick(now)

@@ -33,9 +33,17 @@ func (g *Gossip) tickQueue() {
 	heard := g.quorumHeard()
 	g.mu.Lock()
 	g.reviewLeads()
-	backlog := g.totalBacklog()
+	backlog, isLevel := g.totalBacklog(), g.isLevel()
 	g.mu.Unlock()
-	g.tick(backlog, heard)
+	g.tick(backlog, heard, isLevel)
+}
+
+// isLevel is that of admission.Terms. It needs the lock.
+func (g *Gossip) isLevel() bool {
+	const mayTrail = 16 // blocks, which a ledger fetches in a moment
+	_, _, ledger := g.store.Heights()
+	books := reachedBy(g.seats().OneHonest(), g.seats(), func(v int) unit.Height { return g.peers[v].book })
+	return g.hasRecalled && books <= ledger+mayTrail
 }
 
 // noteMatches follows each cut. It needs the lock.
