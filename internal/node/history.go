@@ -41,15 +41,19 @@ func (n *node) openHistory() (err error) {
 }
 
 // ordersCanWait leaves the cores to a book that is far behind. Until that has caught up, a search for an order trails anyway.
-// The index never waits for so long that the block or its outcomes might be pruned.
 func (n *node) ordersCanWait(height unit.Height) bool {
+	return n.replica.IsCatchingUp() && height+n.mostUnindexed() > n.archive.Height()
+}
+
+// mostUnindexed is for how many blocks orders may wait. It is far fewer than would let a block or its outcomes be pruned meanwhile.
+func (c *Config) mostUnindexed() unit.Height {
 	const usualBlocks, partOfKept = 1024, 8
-	rules := &n.Genesis.Rules
-	most := min(rules.Blocks(usualBlocks), unit.Height(n.Settings.KeepOutcomes.Duration/rules.BlockInterval.Duration()/partOfKept))
-	if kept := n.Settings.KeepBlocks; kept > 0 {
-		most = min(most, unit.Height(kept/partOfKept))
+	rules := &c.Genesis.Rules
+	kept := unit.Height(c.Settings.KeepOutcomes.Duration / rules.BlockInterval.Duration())
+	if c.Settings.KeepBlocks > 0 {
+		kept = min(kept, unit.Height(c.Settings.KeepBlocks))
 	}
-	return n.replica.IsCatchingUp() && height+most > n.archive.Height()
+	return min(rules.Blocks(usualBlocks), kept/partOfKept)
 }
 
 // runHistory lets the book's replay go first, for a while. After a crash the index has up to a minute to read again,
