@@ -1,6 +1,6 @@
 # A book is one snapshot and the blocks since
 
-Status: current. It replaces the checkpoints on demand of [book-recovery.md](book-recovery.md) and [recorded-snapshots.md](recorded-snapshots.md), and the rule of 256 blocks in [restarts-at-the-peak.md](restarts-at-the-peak.md).
+Status: current, but for when a trailing book takes a snapshot: see [replaying-or-fetching.md](replaying-or-fetching.md). It replaces the checkpoints on demand of [book-recovery.md](book-recovery.md) and [recorded-snapshots.md](recorded-snapshots.md), and the rule of 256 blocks in [restarts-at-the-peak.md](restarts-at-the-peak.md).
 
 ## The problem
 
