@@ -805,6 +805,8 @@
 - [Bug 4237: forgetting removed the link to the engine's log](fixed/recovery/bug-4237-forgetting-removed-the-link-to-the-log.md)
 - [Bug 4241: an observer stopped sending orders to a validator once its retirement was announced](fixed/recovery/bug-4241-an-observer-retires-its-upstream-early.md)
 - [Bug 4290: with a small `keep_blocks`, a newcomer never got a book](fixed/recovery/bug-4290-a-spare-proved-no-step.md)
+- [Bug 4350: a trailing book could take the slower of replaying and fetching](fixed/recovery/bug-4350-the-slower-of-replaying-and-fetching.md)
+- [Bug 4351: a trailing book pinned ledgers that it never used](fixed/recovery/bug-4351-a-trailing-book-pins-ledgers-that-it-never-uses.md)
 
 ## fixed/screen
 

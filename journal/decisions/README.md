@@ -188,6 +188,7 @@
 - [Blocks are compared by their places, and not by their heights](recovery/places-and-not-heights.md)
 - [One way to rank peers, and one to write files](recovery/ranking-peers.md)
 - [The ledger records the book's snapshots](recovery/recorded-snapshots.md)
+- [Replaying or fetching, for a book that is far behind](recovery/replaying-or-fetching.md)
 - [Rescuing a past that no validator has (bug 735)](recovery/rescuing-the-past.md) (replaced)
 - [Restarts at the peak](recovery/restarts-at-the-peak.md)
 - [A second mark, so that a power cut need not take operators](recovery/second-mark.md)
