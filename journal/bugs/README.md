@@ -505,6 +505,7 @@
 - [Bug 4103: an observer with one faulty upstream destroyed the quotes that were moved through it](fixed/matching/bug-4103-an-observer-split-moves.md)
 - [Bug 4251: a withdrawal from a vault went through a maker's protection](fixed/matching/bug-4251-a-withdrawal-passes-protection.md)
 - [Bug 4360: in an overload the book freed no order's memory](fixed/matching/bug-4360-no-order-is-freed-between-checkpoints.md)
+- [Bug 4362: each crash left a whole old ledger in memory](fixed/matching/bug-4362-a-walk-kept-old-ledgers.md)
 
 ## fixed/operations
 

@@ -31,6 +31,7 @@ type frame struct {
 	inheritedDueTimes map[uint64]unit.Time // by arrival, of the triggers that have replaced due ones in this block
 
 	crossings crossings
+	steps     []step // of the last walk
 
 	crew      shard.Crew
 	crewFor   func(envelopes int) shard.Crew
@@ -45,16 +46,16 @@ type subject struct {
 	id     unit.ID
 }
 
-// buffers are kept from block to block, to spare the garbage collector.
+// buffers are kept from block to block, to spare the garbage collector. A trader that is left in one, even beyond
+// the end of a list, keeps its whole block and the ledger before it.
 type buffers struct {
 	visit      uint32 // counts the blocks that have been begun: see takenUp
 	desks      [shard.Count]desk
 	dealt      []dealtEnvelope // by stretch, and then by desk
 	postOnly   []turn          // those that the first pass takes, in the block's order
 	queue      []turn          // the others, likewise
-	steps      []step
-	takerPlans []takerPlan // of each turn in the takers' queue
-	forecasts  []forecast  // by demandIndex
+	takerPlans []takerPlan     // of each turn in the takers' queue
+	forecasts  []forecast      // by demandIndex
 
 	atBandEdges, atBestPrices tariff
 
