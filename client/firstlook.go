@@ -1,7 +1,7 @@
 package client
 
 // A given-up block keeps its true commit, and a node that has missed the rollback still serves it. Only a later header
-// shows that. So a Client whose first block is not recent hears the other nodes before it believes that block.
+// shows that. So a Client whose first block is not recent hears all its nodes before it believes that block.
 
 import (
 	"context"
@@ -28,8 +28,8 @@ func isTooNewToBeGivenUp(at unit.Time) bool {
 	return time.Since(at.Clock()) <= genesis.EpochGap.Duration()
 }
 
-// lookBeforeBelieving comes before the check of a header. Its source is nil unless a node has sent it.
-func (c *Client) lookBeforeBelieving(ctx context.Context, source *Conn, signedHeader []byte) error {
+// lookBeforeBelieving comes before the check of a header.
+func (c *Client) lookBeforeBelieving(ctx context.Context, signedHeader []byte) error {
 	if c.head.Load() > 0 || isTooNewToBeGivenUp(c.config.Verifier.Place().Time) {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (c *Client) lookBeforeBelieving(ctx context.Context, source *Conn, signedHe
 		look.done = make(chan struct{})
 		go func() {
 			defer close(look.done)
-			c.hearLaterTimelines(source, shown)
+			c.hearLaterTimelines(shown)
 		}()
 	})
 	select {
@@ -53,16 +53,14 @@ func (c *Client) lookBeforeBelieving(ctx context.Context, source *Conn, signedHe
 	}
 }
 
-// hearLaterTimelines asks all other nodes at once for their newest blocks, and proves those that may give a block up.
-// It waits for no more once one is recent. It takes half the patience at most, so that the call that waits for it can still succeed.
-func (c *Client) hearLaterTimelines(source *Conn, shown timeline.Place) {
+// hearLaterTimelines asks all nodes at once for their newest blocks, and proves those that may give a block up. The node that
+// has shown the old block is among them, since that block says nothing of later restarts. It waits for no more once one is recent.
+// It takes half the patience at most, so that the call that waits for it can still succeed.
+func (c *Client) hearLaterTimelines(shown timeline.Place) {
 	ctx, cancel := context.WithTimeout(c.life, c.config.Patience/2)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, conn := range c.conns {
-		if conn == source {
-			continue
-		}
 		asking.Go(func() {
 			proof := conn.newestProof(ctx)
 			newest, isWellFormed := c.claimedPlace(proof.GetSignedHeader())

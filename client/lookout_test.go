@@ -118,3 +118,40 @@ func TestANewClientRefusesAGivenUpBlockFromOneStaleNode(t *testing.T) {
 		t.Error("it proves a given-up block")
 	}
 }
+
+// A pastServingNode gives the block that is asked for.
+type pastServingNode struct{ restartedNode }
+
+func (n *pastServingNode) GetBlock(_ context.Context, r *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	signed := n.line.Load().signed
+	if r.Msg.Height == 0 || r.Msg.Height > uint64(len(signed)) {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
+	return connect.NewResponse(&pb.GetBlockResponse{Block: &pb.Block{Proof: &pb.BlockProof{SignedHeader: signed[r.Msg.Height-1]}}}), nil
+}
+
+// Bug 4372. The only node that knows of the rollback is the one that gives the first block, which was kept.
+func TestANewClientLearnsOfARollbackFromTheNodeThatGivesItsFirstBlock(t *testing.T) {
+	givenUp := line{clock: new(int64)}.grow(10)
+	var endpoints []string
+	for _, held := range []line{givenUp.restartFrom(3), givenUp} {
+		node := new(pastServingNode)
+		node.line.Store(&held)
+		_, handler := halyardv1connect.NewExchangeHandler(node)
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		defer server.Close()
+		endpoints = append(endpoints, server.URL)
+	}
+	member := timelineCouncil.Members()[0]
+	g := &genesis.Genesis{ChainID: "test", Validators: genesis.Validators{{Key: member.Key, Power: member.Power}}}
+	c := must(New(Config{Genesis: g, Verifier: NewVerifier(g), Endpoints: endpoints, Patience: patient}))
+	defer c.Close()
+
+	_, err := c.Block(deadline(t), 2)
+	require.NoError(t, err)
+	_, err = c.Block(deadline(t), 10)
+	require.ErrorIs(t, err, ErrBadProof)
+}

@@ -47,7 +47,7 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 // VerifyReceipt is Verifier.Withdrawal for a receipt of any age. It needs the nodes only if the receipt is outlived,
 // or if its handovers do not lead from those that the Client holds to its signers. A new Client also asks them whether it was given up.
 func (c *Client) VerifyReceipt(ctx context.Context, r *WithdrawalReceipt) (Withdrawal, error) {
-	if err := c.lookBeforeBelieving(ctx, nil, r.SignedHeader); err != nil {
+	if err := c.lookBeforeBelieving(ctx, r.SignedHeader); err != nil {
 		return Withdrawal{}, err
 	}
 	v := c.config.Verifier

@@ -176,6 +176,7 @@
 - [Bug 4271: A released bot lost a block that it could have read](fixed/api/bug-4271-a-released-bot-loses-a-block.md)
 - [Bug 4272: One slow reader kept out every other large answer](fixed/api/bug-4272-one-slow-reader-keeps-out-large-answers.md)
 - [Bug 4273: Behind a proxy, two slow readers stopped everybody's ordinary answers](fixed/api/bug-4273-two-slow-readers-behind-a-proxy.md)
+- [Bug 4371: an observer called orders shed that then rested](fixed/api/bug-4371-shed-though-it-still-waits.md)
 
 ## fixed/bridge
 
@@ -328,6 +329,7 @@
 - [Bug 4286: the command transferred to the token's contract, and to a subaccount of the bridge's](fixed/clients/bug-4286-a-transfer-to-the-tokens-contract.md)
 - [Bug 4287: in a halt, a shrink that named the wrong market took effect](fixed/clients/bug-4287-a-shrink-in-a-halt-names-the-wrong-market.md)
 - [Bug 4330: after any stall, clients stayed at far validators](fixed/clients/bug-4330-clients-never-went-back.md)
+- [Bug 4372: a new client's first look left out the node that it had asked](fixed/clients/bug-4372-the-first-look-skipped-its-source.md)
 
 ## fixed/consensus
 

@@ -145,7 +145,7 @@ export class Client {
     this.#terms = genesis;
     this.#pool = new Pool(conns, { patienceMs, clock, onFailover, handovers: verifier.handovers });
     this.#firstLook = new FirstLook(this.#pool, genesis.chainId);
-    for (const conn of conns) conn.beforeCheck = (signedHeader) => this.#firstLook.before(signedHeader, conn);
+    for (const conn of conns) conn.beforeCheck = (signedHeader) => this.#firstLook.before(signedHeader);
     this.query = queriesOf(this.#pool);
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account, genesis.rules.nonceAhead);

@@ -106,7 +106,7 @@ export class Conn {
     return this.checkRun(proofs, first);
   }
 
-  /** Is `verifyRun` with no look at other nodes. */
+  /** Is `verifyRun` with no first look. */
   async checkRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
     const blocks = await this.#withHandovers(() => this.#verifier.run(proofs)).catch(async (error) => {
       if (!(error instanceof Outlived)) throw error;

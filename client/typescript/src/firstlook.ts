@@ -1,5 +1,5 @@
 // A given-up block keeps its true commit, and a node that has missed the rollback still serves it. Only a later header
-// shows that. So a client whose first block is not recent hears the other nodes before it believes that block.
+// shows that. So a client whose first block is not recent hears all its nodes before it believes that block.
 
 import { parseHeader } from "./commit.js";
 import type { Conn } from "./conn.js";
@@ -19,18 +19,19 @@ export class FirstLook {
     readonly chainId: string,
   ) {}
 
-  /** Comes before the check of a header. It has a source if a node has sent it. */
-  async before(signedHeader: Uint8Array | undefined, source?: Conn): Promise<void> {
+  /** Comes before the check of a header. */
+  async before(signedHeader: Uint8Array | undefined): Promise<void> {
     if (this.pool.height > 0) return;
     const shown = this.#claimedPlace(signedHeader);
-    if (shown && !this.#isRecent(shown)) await (this.#done ??= this.#hearLaterTimelines(shown, source));
+    if (shown && !this.#isRecent(shown)) await (this.#done ??= this.#hearLaterTimelines(shown));
   }
 
   /**
-   * Asks all other nodes at once for their newest blocks, and proves those that may give a block up. It waits for no more
-   * once one is recent. It takes half the patience at most, so that the call that waits for it can still succeed.
+   * Asks all nodes at once for their newest blocks, and proves those that may give a block up. The node that has shown
+   * the old block is among them, since that block says nothing of later restarts. It waits for no more once one is recent.
+   * It takes half the patience at most, so that the call that waits for it can still succeed.
    */
-  async #hearLaterTimelines(shown: Place, source?: Conn): Promise<void> {
+  async #hearLaterTimelines(shown: Place): Promise<void> {
     const asking = this.pool.scope(undefined, this.pool.options.patienceMs / 2);
     const { signal } = asking;
     const hear = async (conn: Conn) => {
@@ -41,7 +42,7 @@ export class FirstLook {
       await conn.checkRun([block?.proof], 0);
       if (this.#isRecent(newest)) asking.end();
     };
-    await Promise.race([Promise.allSettled(this.pool.conns.filter((conn) => conn !== source).map(hear)), asking.ended()]);
+    await Promise.race([Promise.allSettled(this.pool.conns.map(hear)), asking.ended()]);
     asking.end();
   }
 

@@ -98,3 +98,22 @@ test("a new client refuses a given-up block from the one node that has missed th
   await assert.rejects(client.block(heightOf(givenUp)));
   assert.equal((await client.block(heightOf(present))).height, heightOf(present));
 });
+
+// Bug 4372.
+test("a new client hears the newest block of the node that gives it an old one", async (t) => {
+  const [givenUp, present] = cases["a rollback that is seen much later"].map((step: any) =>
+    Buffer.from(step.signed_header, "base64"),
+  );
+  const [old, newest] = [givenUp, present].map((header) => BigInt(parseHeader(chain_id, header).height));
+  const transport = createRouterTransport(({ service }) =>
+    service(Exchange, {
+      getStatus: () => ({ height: newest }),
+      getBlock: ({ height }) => ({ block: { proof: { signedHeader: height === old ? givenUp : present } } }),
+    }),
+  );
+  const validators = [{ name: "only", region: "", key: validator.key, power: BigInt(validator.power) }];
+  const genesis = { ...parseGenesis(vectors("verdicts").networks.four.genesis), chainId: chain_id, validators };
+  const client = new Client({ genesis, endpoints: ["http://127.0.0.1:1"], transport: () => transport });
+  t.after(() => client.close());
+  await assert.rejects(client.block(Number(old)), /given up/);
+});

@@ -64,7 +64,7 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 		if awaitStanding(ctx, a.from.forwarder.Entry, a.envelope, a.until) == admission.Assured {
 			return verdict
 		}
-		return a.qualifyByFate(ErrInDoubt, verdict)
+		return ErrInDoubt
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.until)
 	defer cancel()

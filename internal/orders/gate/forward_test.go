@@ -95,6 +95,23 @@ func TestAnObserverCallsAnOrderReceivedOnlyOnceItsUpstreamHasItInALane(t *testin
 	})
 }
 
+// An assuringObserver has heard that every cancel is assured.
+type assuringObserver struct{ *observer }
+
+func (assuringObserver) LaneIsLate() bool { return false }
+
+func (assuringObserver) Standing(unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	return admission.Assured, nil
+}
+
+// Bug 4371.
+func TestAnObserverDoesNotCallOrdersShedWhileTheyWaitUpstream(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		o := assuringObserver{&observer{validator: newValidator(traders()), entry: admission.Pending}}
+		equal(t, "an order and a cancel", receipts(t, New(o), testkit.Sign(testkit.Key("ana"), unit.ID(clock()), buy, cancelOf(7)).Raw), "unknown_outcome")
+	})
+}
+
 // A bookkeepingObserver hears of the orders that it passes on.
 type bookkeepingObserver struct {
 	*observer

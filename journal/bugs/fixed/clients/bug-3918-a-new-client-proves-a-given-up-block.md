@@ -6,7 +6,7 @@
 
 **The cause.** A given-up block keeps its valid commit. Only a later header tells that it was given up, and a client asked one node at a time.
 
-**The fix.** If the first block that a client is to prove is over 5 s old, both SDKs first ask all their other nodes for their newest headers, and prove any that is on a later timeline. A newer block cannot have been given up, since [no restart is so quick](../../../decisions/bridge/epochs.md). The look ends at the first recent block, or after half the patience.
+**The fix.** If the first block that a client is to prove is over 5 s old, both SDKs first ask all their nodes for their newest headers, and prove any that is on a later timeline. A newer block cannot have been given up, since [no restart is so quick](../../../decisions/bridge/epochs.md). The look ends at the first recent block, or after half the patience.
 
 It comes before the check, and not after. Otherwise the client would stop with `rolled_back` over a block that it had never handed out. And it is made only once, or all clients would call all nodes whenever blocks are late.
 
