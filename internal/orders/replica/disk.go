@@ -56,10 +56,10 @@ type saving struct {
 	// bases is the newest whole book on this disk, if any, and the checkpoints since.
 	bases atomic.Pointer[basesOf]
 	// progress is the periods that the book has covered since the last checkpoint was begun. Replica.mu is held to change it.
-	progress *watch.Value[float64]
-	putOff   float64     // what progress leaves out until the book has caught up; Replica.mu guards it
-	written  unit.Height // see period; Replica.mu guards it
-	failure  *watch.Value[error]
+	progress  *watch.Value[float64]
+	putOff    float64       // what progress leaves out until the book has caught up; Replica.mu guards it
+	lastWrite time.Duration // of a checkpoint; Replica.mu guards it
+	failure   *watch.Value[error]
 	// replaysTo is the newest block that was committed when the checkpoint was read. It is set under Replica.mu, and never beside the follower.
 	replaysTo unit.Height
 
@@ -315,7 +315,7 @@ func (r *Replica) saveNextCheckpoint(ctx context.Context) error {
 			if err := r.saveCheckpoint(ctx, height, c); err != nil {
 				return err
 			}
-			r.noteWritten(height)
+			r.noteWritten(time.Since(began))
 			r.cfg.Logger.Info("saved the book", "height", height, "took", time.Since(began))
 			return nil
 		}

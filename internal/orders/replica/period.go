@@ -27,12 +27,12 @@ const (
 	workPerItem     = 6
 	leastPeriodWork = 4_000_000
 
-	// However slow they are, a period has at least fewestBlocks, and one for every hastyItemsPerBlock orders and records. At
-	// the design peak that is 16 s. It also has twice as many as passed while the last checkpoint was written, up to
-	// mostWrittenBlocks of those. Checkpoints without a break would only slow a starved host or a full disk further.
-	fewestBlocks       = 20
-	hastyItemsPerBlock = 50_000
-	mostWrittenBlocks  = 80
+	// However slow they are, a period has at least leastSpan of trading, and a second for every itemsPerSecond orders and
+	// records. At the design peak that is 16 s. It is also twice as long as the last checkpoint took to write, of which at
+	// most longestWrite counts. Checkpoints without a break would only slow a starved host or a full disk further.
+	leastSpan      = 5 * time.Second
+	itemsPerSecond = 200_000
+	longestWrite   = 20 * time.Second
 
 	// The checkpoint on disk is a period old when the next begins, and ages until that is written. So a checkpoint gives way
 	// to other work for only overduePeriods. If it takes maxPeriods, the book waits for it.
@@ -41,7 +41,6 @@ const (
 
 	// While a book is over farBehind blocks behind, a period may be catchUpStretch times as long. Its cores are full,
 	// so a checkpoint takes 20 s at the design peak, and the book would wait for one after another.
-	// So may a period of cancel-only blocks, since trading waits for every book to get through those.
 	farBehind, catchUpStretch = 32, 4
 )
 
@@ -49,7 +48,7 @@ const (
 type period struct {
 	items      float64 // in the book and the ledger
 	mostBlocks unit.Height
-	written    unit.Height // the blocks that passed while the last checkpoint was
+	lastWrite  time.Duration
 }
 
 // leastShare is how much of the period a block takes up, however quick its match.
@@ -59,10 +58,10 @@ func (p period) leastShare(work unit.Work) float64 {
 	return max(byWork, byBlocks)
 }
 
-// shareOf is how much of the period a block takes up.
-func (p period) shareOf(work unit.Work, took time.Duration) float64 {
-	shortest := max(fewestBlocks, p.items/hastyItemsPerBlock, float64(2*min(p.written, mostWrittenBlocks)))
-	return max(min(took.Seconds()/replayBudget.Seconds(), 1/shortest), p.leastShare(work))
+// shareOf is how much of the period a block takes up, whose cut came gap after the last and whose match took so long.
+func (p period) shareOf(work unit.Work, gap, took time.Duration) float64 {
+	shortest := max(leastSpan.Seconds(), p.items/itemsPerSecond, 2*min(p.lastWrite, longestWrite).Seconds())
+	return max(min(took.Seconds()/replayBudget.Seconds(), gap.Seconds()/shortest), p.leastShare(work))
 }
 
 // beginPeriod is for a book that has just been saved whole. Its caller holds the lock.
@@ -85,26 +84,23 @@ func (r *Replica) noteProgress(t trial, took time.Duration) {
 		took = 0
 	}
 	items := float64(r.matcher.Summary().Orders) + float64(t.State.Records())
-	p := period{items: items, mostBlocks: rules.Blocks(mostPeriodBlocks), written: r.saving.written}
-	share, stretched := p.shareOf(t.work(), took), max(p.leastShare(t.work())/catchUpStretch, 1/float64(p.mostBlocks))
-	switch {
-	case t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load():
+	p := period{items: items, mostBlocks: rules.Blocks(mostPeriodBlocks), lastWrite: r.saving.lastWrite}
+	share := p.shareOf(t.work(), (t.Header.Time - r.state.Time()).Duration(), took)
+	if t.Header.Height+rules.Blocks(farBehind) < r.backlog.newest.Load() {
+		stretched := max(p.leastShare(t.work())/catchUpStretch, 1/float64(p.mostBlocks))
 		r.saving.putOff += share - stretched
 		progress += stretched
-	case t.Header.CancelOnly: // The rest is never counted, or many validators would begin a checkpoint just as trading resumes.
-		progress += stretched
-	default: // What was put off may make a checkpoint due, but must not make the book wait for one.
+	} else { // What was put off may make a checkpoint due, but must not make the book wait for one.
 		progress = max(progress+share, min(progress+share+r.saving.putOff, 1))
 		r.saving.putOff = 0
 	}
 	r.saving.progress.Store(progress)
 }
 
-// noteWritten follows the writing of the checkpoint of that height.
-func (r *Replica) noteWritten(height unit.Height) {
+func (r *Replica) noteWritten(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.saving.written = max(r.Position.Load().Height, height) - height
+	r.saving.lastWrite = took
 }
 
 func (r *Replica) isCheckpointOverdue() bool { return r.saving.progress.Load() >= overduePeriods }
