@@ -29,6 +29,7 @@ func simulations() (jobs []job) {
 		"adversary -extra=refusers -validators 4 -seeds 2",
 		"adversary -extra=stores -validators 4 -seeds 4",
 		"adversary -extra=abandoned -validators 7 -seeds 2",
+		"adversary -extra=abstain -validators 7 -seeds 1",
 		"adversary -extra=doubles -validators 4 -seeds 1",
 		"adversary -extra=framing -validators 7 -seeds 2",
 		"adversary -row=10 -spoil -seeds 7",

@@ -25,7 +25,7 @@ var (
 	// journal/bugs/fixed/ordering/bug-113-slow-blocks-never-trade.md.
 	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	spoiling = flag.Bool("spoil", false, "with -row, have the liars' lanes spoil the honest turns before and after theirs")
-	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: abandoned, absence, backlog, busy, crawl, decrees, deserted, doubles, drift, fastclock, forgotten, framing, halts, latevoter, lostpolka, oldreports, onset, overdrawn, refusers, relapse, replay, rollback, seats, siege, slowdisks, snapshots, starved, stores, stretch, struck, uncaught or wiped")
+	extra    = flag.String("extra", "", "run only this scenario, which is not in the lineup: abandoned, absence, abstain, backlog, busy, crawl, decrees, deserted, doubles, drift, fastclock, forgotten, framing, halts, latevoter, lostpolka, oldreports, onset, overdrawn, refusers, relapse, replay, rollback, seats, siege, slowdisks, snapshots, starved, stores, stretch, struck, uncaught or wiped")
 	founding = flag.Int("protocol", 0, "found the networks with this protocol, and not with the newest")
 	uneven   = flag.Bool("uneven", false, "give a few validators most of the power")
 	noHalts  = flag.Bool("no-halts", false, "fail a seed in which any gap between cuts counts as a halt")

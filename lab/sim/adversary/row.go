@@ -158,6 +158,8 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 		return true
 	case to.liar || r.waste == falsify || r.waste == dawdle || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
+	case r.waste == abstain:
+		return m.Kind == forge.Vote
 	case r.waste == abandon:
 		return m.Kind != forge.Vote && m.Kind != forge.Notice
 	case r.waste == framing:
@@ -172,7 +174,9 @@ func (r *row) withholds(liar, to *machine, m forge.Message) bool {
 }
 
 // readsNothing reports whether there is a row, whose liars' cuts are useless ones.
-func (r *row) readsNothing() bool { return r != nil && r.waste != framing && r.waste != abandon }
+func (r *row) readsNothing() bool {
+	return r != nil && r.waste != framing && r.waste != abandon && r.waste != abstain
+}
 
 // malingers reports whether a machine sends no price reports, and so is not ready.
 func (m *machine) malingers() bool { return m.row != nil && slices.Contains(m.row.malingerers, m) }

@@ -160,7 +160,7 @@ var lineup = []scenario{
 
 // extras are the scenarios that run only when they are asked for.
 var extras = map[string]func(*world){
-	"abandoned": (*world).runAbandoned, "absence": (*world).runAbsence, "drift": (*world).runDrift,
+	"abandoned": (*world).runAbandoned, "abstain": (*world).runAbstain, "absence": (*world).runAbsence, "drift": (*world).runDrift,
 	"fastclock": (*world).runFastClock, "replay": (*world).runReplay, "struck": (*world).runStruck, "uncaught": (*world).runUncaught,
 	"onset": (*world).runOnset, "slowdisks": (*world).runLiesOnSlowDisks, "stretch": (*world).runStretch, "wiped": (*world).runWiped,
 	"stores": (*world).runStores, "refusers": (*world).runRefusers,
