@@ -40,11 +40,20 @@ type lateLane struct {
 	isLate func() bool
 }
 
-func (l lateLane) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+func (l lateLane) hide(credits lane.Credits) lane.Credits {
 	if credits = slices.Clone(credits); l.isLate() {
 		credits[0] = 0
 	}
-	return l.Lanes.Choose(from, credits, room)
+	return credits
+}
+
+func (l lateLane) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	return l.Lanes.Choose(from, l.hide(credits), room)
+}
+
+// Fallback gives the cut after an even number of empty blocks.
+func (l lateLane) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	return l.Lanes.Fallback(from, l.hide(credits), room)
 }
 
 // The decree's block is cut too soon after a receipt to have to read the cancel.
