@@ -1,6 +1,6 @@
 # Writing less, syncing less and holding less
 
-Status: current. It replaces the warm memory of [the calm tail](../consensus/the-calm-tail.md), and the fixed period of [the saved book](saved-book.md).
+Status: current, but for [the period](../recovery/a-quick-start.md#the-period). It replaces the warm memory of [the calm tail](../consensus/the-calm-tail.md), and the fixed period of [the saved book](saved-book.md).
 
 **Memory with no limit fell by over half, and a block waits for two syncs fewer. The processor's time did not fall, and the bytes fell by an eighth at most: 0.6 TB a day is missed by nearly three times, and so are both times for coming back.**
 
