@@ -663,6 +663,7 @@
 - [Bug 4105: a short pause held a deposit until its account was liquidated](fixed/ordering/bug-4105-a-pause-holds-a-deposit.md)
 - [Bug 4106: a stranger's burst held a deposit until its account was liquidated](fixed/ordering/bug-4106-a-burst-holds-a-deposit.md)
 - [Bug 4264: a burst still held a deposit if its account had an order waiting](fixed/ordering/bug-4264-a-burst-holds-a-deposit-behind-its-own-order.md)
+- [Bug 4340: after a restart of all, every cancel from the outage was urgent](fixed/ordering/bug-4340-every-cancel-from-an-outage-was-urgent.md)
 
 ## fixed/recovery
 
@@ -902,6 +903,7 @@
 - [Bug 4040: the saving of floors could keep a witness from the log of batches](fixed/storage/bug-4040-floors-keep-a-witness-from-the-log.md)
 - [Bug 4141: a disk that filled while its store was down stayed full when that was back](fixed/storage/bug-4141-a-full-disk-never-reaches-its-store.md)
 - [Bug 4142: reindex could not mend the orders' history after a store had lost a file](fixed/storage/bug-4142-reindex-never-mends-orders.md)
+- [Bug 4341: a replay from a cold disk read its batches one at a time](fixed/storage/bug-4341-a-cold-replay-read-batch-by-batch.md)
 
 ## fixed/testing
 
