@@ -384,6 +384,7 @@
 - [Bug 4321: one honest strike gave every resting liar another turn](fixed/consensus/bug-4321-an-honest-strike-brings-liars-back.md)
 - [Bug 4322: in an overload, liars' rests ended by accident](fixed/consensus/bug-4322-a-moment-of-lag-ends-a-rest.md)
 - [Bug 4323: careful cuts went on for minutes or hours with no cause](fixed/consensus/bug-4323-careful-cuts-with-no-cause.md)
+- [Bug 4324: in a crash, hosts that were about to fail a turn found no place to rest](fixed/consensus/bug-4324-slow-turns-crowd-out-slow-hosts.md)
 
 ## fixed/ledger
 

@@ -38,8 +38,9 @@
 //     the share of its time that it spends matching, in steps of 19%. One that is n steps above the median rests for 2n²
 //     seconds, and at most 8, after its last such report. One whose matches come too late for its votes reports the greatest
 //     strain.
-//  6. At most 21 rest at once, and under half of the ready. The longest rests have the places. So liars that make honest turns
-//     slow can open at most 19 of every 39 heights, as long as everyone is ready.
+//  6. At most 21 rest at once, and under half of the ready. The longest rests have the places, but from protocol 5 an excused
+//     strike or two steps of strain come before any slow turn. So liars that make honest turns slow can open at most 19 of
+//     every 39 heights, as long as everyone is ready.
 //
 // # One timeout
 //

@@ -15,9 +15,12 @@ const (
 	oneStrike
 )
 
+// ailingFlag is above the strikes.
+const ailingFlag = (maxStrikes + 1) * oneStrike
+
 // MaxBytes bounds the encoded rota of so many validators.
 func MaxBytes(validators int) int {
-	const shared, perSeat = 80, 5
+	const shared, perSeat = 80, 6
 	return shared + perSeat*validators
 }
 
@@ -83,19 +86,28 @@ func (s seat) append(b []byte) []byte {
 	if s.rest > 0 {
 		flags |= restingFlag
 	}
+	if s.ailing > 0 {
+		flags |= ailingFlag
+	}
 	b = wire.AppendUint(wire.AppendUint(b, flags), uint64(s.cost/unit.Millisecond))
 	if s.rest > 0 {
 		b = wire.AppendUint(b, uint64(s.rest/unit.Second))
+	}
+	if s.ailing > 0 {
+		b = wire.AppendUint(b, uint64(s.ailing/unit.Second))
 	}
 	return b
 }
 
 func readSeat(in *wire.Reader) seat {
-	flags := wire.UpTo(in, uint8((maxStrikes+1)*oneStrike-1))
-	s := seat{isReady: flags&readyFlag != 0, hasWasted: flags&wastedFlag != 0, strikes: int(flags / oneStrike)}
+	flags := wire.UpTo(in, uint8(2*ailingFlag-1))
+	s := seat{isReady: flags&readyFlag != 0, hasWasted: flags&wastedFlag != 0, strikes: int(flags % ailingFlag / oneStrike)}
 	s.cost = unit.Time(wire.Uint[uint32](in)) * unit.Millisecond
 	if flags&restingFlag != 0 {
 		s.rest = unit.Time(wire.Uint[uint32](in)) * unit.Second
+	}
+	if flags&ailingFlag != 0 {
+		s.ailing = unit.Time(wire.Uint[uint32](in)) * unit.Second
 	}
 	return s
 }

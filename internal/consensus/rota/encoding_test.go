@@ -9,7 +9,7 @@ import (
 )
 
 func TestNoRotaIsLargerThanMaxBytes(t *testing.T) {
-	fullest := seat{isReady: true, hasWasted: true, strikes: maxStrikes, rest: firstStrikeRest << (2 * (maxStrikes - 1)), cost: maxCost}
+	fullest := seat{isReady: true, hasWasted: true, strikes: maxStrikes, rest: firstStrikeRest << (2 * (maxStrikes - 1)), ailing: excusedRest, cost: maxCost}
 	for _, n := range []int{1, 60, genesis.MaxValidators} {
 		r := &Rota{seats: slices.Repeat([]seat{fullest}, n), drawn: math.MaxUint64, failed: math.MaxInt}
 		for _, v := range r.validatorFields() {

@@ -39,7 +39,7 @@ func (r *Rota) Strikes(v int) int { return r.seats[v].strikes }
 
 // eligible says of each validator whether it may open a height: it is ready, and does not rest.
 //
-// The places for resting are limited, and go to the longest rests. Liars can make honest turns slow or fail, and must
+// The places for resting are limited, and go to the strongest claims. Liars can make honest turns slow or fail, and must
 // not win half of the turns by that. So a network that is all ready keeps over twice the liars' power eligible.
 func (r *Rota) eligible() []bool {
 	validators := r.network.Validators
@@ -47,7 +47,7 @@ func (r *Rota) eligible() []bool {
 	room := min(validators.Power()-(2*mostFaulty+1), (r.powerOf(r.isReady)-1)/2)
 
 	ready := r.those(r.isReady)
-	slices.SortStableFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[b].rest, r.seats[a].rest) })
+	slices.SortStableFunc(ready, func(a, b int) int { return cmp.Compare(r.seats[b].claim(), r.seats[a].claim()) })
 	eligible := make([]bool, len(r.seats))
 	for _, v := range ready {
 		needsRest := r.seats[v].rest > 0 && !slices.Contains(r.network.Pardoned, v)
@@ -58,6 +58,18 @@ func (r *Rota) eligible() []bool {
 		}
 	}
 	return eligible
+}
+
+// claim ranks a seat for the places: first a strike, then its own word that it is slow, and last a slow turn. In a crash
+// in prices most turns are slow for their blocks' sake, and would leave no place for a host that is about to fail one.
+func (s *seat) claim() unit.Time {
+	switch {
+	case s.restsForStrike():
+		return s.rest + excusedRest
+	case s.ailing > 0:
+		return longestSlowRest + s.ailing
+	}
+	return s.rest
 }
 
 // drawOpener moves the openers up by one height, and adds the next eligible validator of the draw.

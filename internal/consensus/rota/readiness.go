@@ -76,7 +76,7 @@ func (s *seat) setReady(isReady bool, protocol genesis.Protocol) {
 	switch {
 	case protocol >= genesis.Protocol5:
 		if !isReady && s.awaitsExcuse() {
-			s.rest = excusedRest
+			s.rest, s.ailing = excusedRest, excusedRest
 		}
 	case isBack && s.restsForFirstStrike():
 		s.rest = 0

@@ -128,3 +128,28 @@ func TestAfterAnEmptyBlockNobodyIsUnreadyForTheAgeOfItsReportAlone(t *testing.T)
 		}
 	}
 }
+
+// Bug 4324. Heavy blocks have given more validators a long rest than there are places.
+func TestSlowTurnsLeaveAPlaceForAHostThatWouldFailItsOwn(t *testing.T) {
+	c := sixteen(t, genesis.Protocol5)
+	heavy := only(c.network.Draw[:6], play{late: unit.Second})
+	c.run(16, heavy)
+	excused := c.failOnce()
+	c.beUnready(excused, heavy)
+	strained := c.those(func(v int) bool { return c.seats[v].rest == 0 })[0]
+	c.strained = []int{strained}
+	c.run(Lookahead, heavy)
+	if made, _ := c.run(32, heavy); made[excused] > 0 || made[strained] > 0 {
+		t.Errorf("the excused host made %d blocks, and the strained one %d", made[excused], made[strained])
+	}
+}
+
+func TestSlowHostsTakeNoPlaceFromAStrike(t *testing.T) {
+	c := sixteen(t, genesis.Protocol5)
+	liars := only(c.network.Draw[:5], play{fails: true})
+	c.runFor(20*unit.Second, liars)
+	c.strained = c.network.Draw[5:10]
+	if failed := c.runFor(90*unit.Second, liars); failed > 0 {
+		t.Errorf("the liars failed %d more rounds", failed)
+	}
+}

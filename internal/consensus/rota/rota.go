@@ -65,6 +65,7 @@ type seat struct {
 	hasWasted bool      // a turn, since the last fresh cut
 	strikes   int       // one for each failed turn
 	rest      unit.Time // what is left of it, in whole seconds
+	ailing    unit.Time // how much of that is for its own word that it is slow; 0 before protocol 5
 	cost      unit.Time // of its last turn in whole milliseconds, or 0 if it has had none
 }
 
@@ -142,7 +143,7 @@ func (r *Rota) passTime(now unit.Time) {
 	forgiven := int(min(now/strikeLife-r.time/strikeLife, maxStrikes))
 	for v := range r.seats {
 		s := &r.seats[v]
-		s.rest = max(s.rest-rested, 0)
+		s.rest, s.ailing = max(s.rest-rested, 0), max(s.ailing-rested, 0)
 		s.strikes = max(s.strikes-forgiven, 0)
 	}
 	r.time = now
@@ -200,7 +201,7 @@ func (r *Rota) noteCut(b Block, round int, due unit.Time) {
 		r.last.began = due
 	}
 	r.noteReadiness(b.Ledger)
-	r.restForStrain(b.Reports)
+	r.restForStrain(b.Ledger)
 
 	readTo, isKnown := r.reportedTo(b.Reports)
 	if isKnown && b.CutTime-readTo > staleAfter {
@@ -223,7 +224,7 @@ func (r *Rota) followsOutage(reports []*block.Report) bool {
 func (r *Rota) forgiveStall() {
 	for v := range r.seats {
 		if s := &r.seats[v]; s.hasWasted && s.strikes == 1 {
-			s.strikes, s.rest = 0, 0
+			s.strikes, s.rest, s.ailing = 0, 0, 0
 		}
 	}
 }

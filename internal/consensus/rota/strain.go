@@ -1,7 +1,7 @@
 package rota
 
 import (
-	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -14,8 +14,9 @@ const (
 )
 
 // restForStrain rests the validators that say that they match more slowly than most, before a turn has to show it.
-// A liar gains nothing by it: these rests are shorter than those for slow turns, and have the same limit on places.
-func (r *Rota) restForStrain(reports []*block.Report) {
+// A liar gains nothing by it: these rests are short, and have the same limit on places as all others.
+func (r *Rota) restForStrain(l Ledger) {
+	reports := l.Reports
 	strainOf := func(v int) int {
 		if v >= len(reports) || reports[v] == nil {
 			return 0
@@ -25,6 +26,10 @@ func (r *Rota) restForStrain(reports []*block.Report) {
 	usual := medianOfReady(r, strainOf)
 	for _, v := range r.those(r.isReady) {
 		excess := unit.Time(max(strainOf(v)-usual, 0))
-		r.seats[v].rest = max(r.seats[v].rest, min(excess*excess*strainRest, longestStrainRest))
+		s, earned := &r.seats[v], min(excess*excess*strainRest, longestStrainRest)
+		s.rest = max(s.rest, earned)
+		if earned == longestStrainRest && l.Protocol >= genesis.Protocol5 {
+			s.ailing = max(s.ailing, earned)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func TestABookThatWasBusyCatchingUpSoonHasTurnsAgain(t *testing.T) {
 	reports := make([]*block.Report, 60)
 	reports[returned] = &block.Report{Validator: returned, Load: block.Load{Capacity: 1000}}
 	reports[returned].Load.SetStrain(block.MaxStrain)
-	if r.restForStrain(reports); r.eligible()[returned] {
+	if r.restForStrain(Ledger{Reports: reports}); r.eligible()[returned] {
 		t.Error("it has turns while it does nothing but match")
 	}
 	if r.passTime(10 * unit.Second); !r.eligible()[returned] {
