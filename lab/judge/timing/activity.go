@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/milestone"
+	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
 // A kind is what holds a block up at some moment. A validator's other goroutines go on with gossip meanwhile.
@@ -51,8 +52,8 @@ func (r *run) timesOf(b *block, v int) []time.Duration {
 	if commits := r.commits[b.height-1]; commits != nil {
 		parent = commits[v]
 	}
-	prevotesArrive, lastPrevote := r.quorumAt(v, b.passed[milestone.Prevoted.Name])
-	precommitsArrive, lastPrecommit := r.quorumAt(v, b.passed[milestone.Precommitted.Name])
+	prevotesArrive, lastPrevote := r.quorumHeard(b, v, milestone.Prevoted.Name, at(milestone.Polka.Name))
+	precommitsArrive, lastPrecommit := r.quorumHeard(b, v, milestone.Precommitted.Name, at(milestone.Decided.Name))
 	// These may come while the validator is busy with something else, and then they did not hold it up.
 	since := func(t, busyUntil time.Duration) time.Duration {
 		if busyUntil == never {
@@ -68,6 +69,27 @@ func (r *run) timesOf(b *block, v int) []time.Duration {
 		since(lastPrevote, prevoted), since(prevotesArrive, prevoted), at(milestone.Polka.Name), precommitted,
 		since(lastPrecommit, precommitted), since(precommitsArrive, precommitted), at(milestone.Decided.Name), at(milestone.Committed.Name),
 	})
+}
+
+// quorumHeard is quorumAt for a block's votes of one kind, of which a validator had a quorum at a known time. A liar traces
+// even the votes that it withholds. So liars' votes are left out if that comes nearer to the known time.
+func (r *run) quorumHeard(b *block, v int, votes string, had time.Duration) (arrived, lastSent time.Duration) {
+	honest := slices.Clone(b.passed[votes])
+	for _, f := range r.Faults {
+		if f.Kind != workload.Lie || b.cut < f.At || b.cut >= f.End() {
+			continue
+		}
+		for _, liar := range f.Slice(r.network.FaultOrder) {
+			if liar < len(honest) {
+				honest[liar] = never
+			}
+		}
+	}
+	arrived, lastSent = r.quorumAt(v, b.passed[votes])
+	if without, sent := r.quorumAt(v, honest); without != never && had != never && (without-had).Abs() < (arrived-had).Abs() {
+		return without, sent
+	}
+	return arrived, lastSent
 }
 
 // split parts the validators that committed a block into the first 90%, and the rest.

@@ -3,6 +3,7 @@ package timing
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,6 +114,24 @@ func TestTheTablesGiveBackAKnownRun(t *testing.T) {
 	saved, err := os.ReadFile(filepath.Join(dir, File))
 	require.NoError(t, err)
 	require.Equal(t, text, string(saved))
+}
+
+// Bug 4300. Three liars trace their prevotes at once, and one of the nine that are honest prevotes 100 ms later.
+func TestVotesThatLiarsWithholdAreNotBlamedOnAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	lie := `fault = [{kind = "lie", at_s = 0, duration_s = 5, of_f = [0.0, 1.0], behaviours = ["vote_none"]}]`
+	w, err := workload.Parse([]byte(twelveApart+lie), workload.Overrides{})
+	require.NoError(t, err)
+	r := &run{Workload: w, network: &record.Network{FaultOrder: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}}}
+	b := &block{cut: time.Second, passed: map[string][]time.Duration{"prevoted": slices.Repeat([]time.Duration{1200 * ms}, 12)}}
+	b.passed["prevoted"][11] = 1300 * ms
+	for polka, want := range map[time.Duration]time.Duration{1253 * ms: 1250 * ms, 1353 * ms: 1350 * ms} {
+		arrived, _ := r.quorumHeard(b, 5, "prevoted", polka)
+		require.Equal(t, want, arrived)
+	}
+	b.cut = 6 * time.Second
+	arrived, _ := r.quorumHeard(b, 5, "prevoted", 1353*ms)
+	require.Equal(t, 1250*ms, arrived, "after the lies")
 }
 
 func TestADamagedTraceIsNamed(t *testing.T) {
