@@ -31,9 +31,9 @@
 // choose and time a proposer, so liveness rests mostly on Halyard's code.
 //
 // CometBFT has no hooks for some of that, and Halyard relies on behaviour that it does not document. For example, Halyard takes
-// over the timeouts through a private type, reads two private fields by reflection (internalMsgQueue and wal), reads the
-// round's state from within callbacks without its lock, and learns of a panic from a line in the log. Most such reliances would
-// still compile after an upgrade had broken them.
+// over the timeouts through a private type, reaches private fields by reflection, calls two private methods to make a block and
+// to hand one over whole, reads the round's state from within callbacks without its lock, and learns of a panic from a line in
+// the log. Most such reliances would still compile after an upgrade had broken them.
 //
 // They are all in internal/consensus/engine/comet, which lists each with what would go wrong. Each has a test there that runs
 // CometBFT alone and fails if the behaviour changes.
@@ -42,7 +42,7 @@
 //
 // A vote names a block by two hashes: that of its header, and that of its encoded parts. CometBFT often compares only the
 // first, so two encodings of one header can crash it or make it commit an invalid block. Halyard therefore puts blocks together
-// itself (internal/consensus/engine/intake), and gives CometBFT a proposal or a part only when the whole block has passed these
+// itself (internal/consensus/engine/intake), and gives CometBFT a proposal or a block only when the whole block has passed these
 // rules:
 //
 //   - Its parts are exactly those that CometBFT would make of the decoded block, and its header has the hash that the proposal
@@ -83,6 +83,9 @@
 // A busy block is megabytes, but a witness has worked out nearly all of it for itself. So the proposer first sends a compact
 // block, which the code calls a sketch, and a witness completes it from its own match.
 //
+// The proposer sends it as soon as it has signed. The block and its parts share the app's copy of that transaction, and are
+// hashed once. They go to the log while the prevotes travel, and to the store while the precommits do.
+//
 // A validator that completes a sketch tells its peers to send it no parts of blocks (engine/wish.go). When one takes it over
 // 100 ms it takes that back, until it completes one again. The proposer then sends it that block too. So does the nearest
 // witness before it in its own region, since an idle long link needs several round trips for a block (engine/echo.go). A
@@ -106,13 +109,13 @@
 //     than its own encoding, or a vote or proposal of over 512 bytes, ends the connection. Freed: When their round comes or has
 //     passed, or oldest first.
 //   - Blocks being put together. Bound: Four of up to 32 MiB, and as much again once decoded, each under a signed proposal or a
-//     quorum's votes. Freed: At the next height.
+//     quorum's votes, and the last that a sketch gave. Freed: After their height.
 //   - Valid blocks of the open height, for whoever is locked on one. Bound: The last three in memory. Older ones on disk, up to
 //     1 GiB. Freed: At the next height.
 //   - Votes of the open height. Bound: For each validator, step and round: two, and one for each block that over a third voted
 //     for. Rounds: up to 41 beyond the open one, and two more for each peer. Beyond the next round, they reach CometBFT and its
 //     log only once over a third has voted there. Freed: At the next height.
-//   - A proposal that waits to be witnessed. Bound: One. Its block is one of those four. Freed: When it is passed on, or its
+//   - A proposal that waits to be witnessed. Bound: One. Its block is one of those. Freed: When it is passed on, or its
 //     round ends.
 //   - Claims that a quorum has voted. Bound: One for each peer, step and round. Freed: At the next height.
 //   - Each peer's highest votes and proposal. Bound: Three of at most 512 bytes. Freed: Replaced.
