@@ -2,19 +2,22 @@ package engine
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/consensus/engine/comet"
 )
 
-// partsInLog counts the parts that are in the file of a validator's log.
-func (w *network) partsInLog(v int, height int64) (parts uint32) {
+// inLog counts the parts and the prevotes that are in the file of a validator's log.
+func (w *network) inLog(v int, height int64) (parts, prevotes int) {
 	log, err := os.ReadFile(w.logPath(v))
 	if err != nil {
 		w.t.Error(err)
@@ -22,10 +25,17 @@ func (w *network) partsInLog(v int, height int64) (parts uint32) {
 	for decoder := consensus.NewWALDecoder(bytes.NewReader(log)); ; {
 		entry, err := decoder.Decode()
 		if err != nil {
-			return parts
+			return parts, prevotes
 		}
-		if encoded, _ := consensus.WALToProto(entry.Msg); encoded.GetMsgInfo() != nil && encoded.GetMsgInfo().Msg.GetBlockPart().GetHeight() == height {
+		info, _ := comet.LoggedMessage(entry.Msg)
+		if info == nil {
+			continue
+		}
+		if info.Msg.GetBlockPart().GetHeight() == height {
 			parts++
+		}
+		if vote := info.Msg.GetVote().GetVote(); vote.GetHeight() == height && vote.Type == cmtproto.PrevoteType {
+			prevotes++
 		}
 	}
 }
@@ -35,16 +45,25 @@ func TestALargeBlockIsLoggedBeforeItsPrecommitAndStoredBehindIt(t *testing.T) {
 	const height, parts = 4, 13
 	w := sketchedNetwork(t, make([]byte, (parts-1)*types.BlockPartSizeBytes))
 	var precommits atomic.Int32
+	seats := w.configs[0].Validators
 	for v := range w.configs {
+		w.configs[v].ProposeTimeout = time.Hour
 		w.sift(v, func(vote *cmtproto.Vote) bool {
-			isPrecommit := vote.Height == height && vote.Type == cmtproto.PrecommitType
-			if !isPrecommit || len(vote.BlockID.Hash) == 0 {
-				return isPrecommit
+			if vote.Height != height {
+				return false
 			}
-			for signer := range w.configs {
-				if bytes.Equal(vote.ValidatorAddress, cmted25519.PubKey(testKey(signer).Public().(ed25519.PublicKey)).Address()) && w.partsInLog(signer, height) < parts {
-					t.Errorf("validator %d precommitted a block that its log lacked", signer)
-				}
+			if vote.Type == cmtproto.PrevoteType {
+				time.Sleep(50 * time.Millisecond) // so that the sync which follows a prevote does not take in the others'
+				return false
+			}
+			if len(vote.BlockID.Hash) == 0 {
+				return true
+			}
+			signer := slices.IndexFunc(seats, func(seat Validator) bool {
+				return bytes.Equal(vote.ValidatorAddress, cmted25519.PubKey(seat.PubKey).Address())
+			})
+			if logged, prevotes := w.inLog(signer, height); logged < parts || prevotes < 3 {
+				t.Errorf("validator %d precommitted with %d parts and %d prevotes in its log", signer, logged, prevotes)
 			}
 			precommits.Add(1)
 			return true
@@ -67,7 +86,7 @@ func TestALargeBlockIsLoggedBeforeItsPrecommitAndStoredBehindIt(t *testing.T) {
 		e.Stop()
 	}
 	for v := range w.configs {
-		w.configs[v].Tap = nil
+		w.configs[v].Tap, w.configs[v].ProposeTimeout = nil, 0
 	}
 	w.start(w.all()...)
 	w.reach(height+2, w.all()...)

@@ -109,3 +109,18 @@ func TestABlockThatIsNotBeingCollectedIsNeitherTakenNorLogged(t *testing.T) {
 	require.Empty(t, logged.all())
 	require.False(t, n.counted(1, prevote, 0))
 }
+
+// A proposer's parts may still be in CometBFT's queue when it has made its next block.
+func TestAPartThatIsNotLoggedIsNotAdded(t *testing.T) {
+	d := wholeChain(t)
+	n := newNode(t, lopsided...)
+	logged := n.startWhole(1)
+	n.enter(1, 0)
+	queueProposalOf(n, d, 0)
+	await(t, "the proposal", func() bool { return n.state.GetRoundState().Proposal != nil })
+	must(t, n.state.AddProposalBlockPart(1, 0, d.Parts.GetPart(1), ""))
+	QueueOwnVote(n.state, n.nilPrevote(1, 1, 0))
+	await(t, "what was queued behind it", func() bool { return n.counted(1, prevote, 0) })
+	require.Empty(t, logged.all())
+	require.Nil(t, n.state.GetRoundState().ProposalBlockParts.GetPart(1))
+}

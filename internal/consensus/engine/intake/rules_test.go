@@ -115,7 +115,11 @@ func TestInvalidBlocksAreRefused(t *testing.T) {
 	emptySignatures := cmtproto.Block{LastCommit: &cmtproto.Commit{Signatures: make([]cmtproto.CommitSig, 10_000)}}
 	with := func(evidence ...types.Evidence) []byte { return encode(c.block(testHeight, nil, evidence...)) }
 
+	otherTxs := c.block(testHeight, []byte("named"))
+	otherTxs.Txs[0] = []byte("carried")
+
 	cases := map[string][]byte{
+		"other transactions":    encode(otherTxs),
 		"decoding":              []byte("not a block"),
 		"of height 3":           encode(c.block(3, nil)),
 		"exceed the limit":      encode(c.block(testHeight, make([]byte, c.MaxBlockBytes))),
