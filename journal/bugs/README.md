@@ -918,6 +918,7 @@
 - [Bug 1410: the storm never ran its rule that healthy nodes call cancels received](fixed/testing/bug-1410-a-rule-that-never-ran.md)
 - [Bug 2140: The lab's preload waited for requests that a failed connection had lost](fixed/testing/bug-2140-the-preload-waits-for-lost-requests.md)
 - [Bug 4181: the screen's test of forgeries could fail on a busy machine](fixed/testing/bug-4181-forged-was-shown-for-a-second.md)
+- [Bug 4300: The lab's tables blamed a queue for the votes that liars withheld](fixed/testing/bug-4300-withheld-votes-counted-as-a-queue.md)
 - [Bug 4331: the lab could not finish `power-loss.toml`](fixed/testing/bug-4331-the-lab-could-not-resume-after-a-power-cut.md)
 - [Bug 4332: the lab's clients sent cancels again sooner than the SDKs do](fixed/testing/bug-4332-the-lab-kept-an-overload-going.md)
 - [Bug 4333: the lab could not collect a block of over 65,536 fills](fixed/testing/bug-4333-the-lab-could-not-collect-a-large-block.md)

@@ -52,6 +52,7 @@
 - [How clients follow a change of validators](consensus/handovers.md)
 - [When blocks get large](consensus/large-blocks.md)
 - [Liars and laggards on slow hosts](consensus/liars-on-slow-hosts.md)
+- [One pass over a large block](consensus/one-pass-over-a-block.md)
 - [Liars whose turns are in a row](consensus/order-of-turns.md) (replaced)
 - [Overlapping the witness round with consensus](consensus/overlapping-the-witness-round.md) (replaced)
 - [Not waiting for a proposer that will not propose](consensus/passing-over-proposers.md) (replaced)
