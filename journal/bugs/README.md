@@ -665,6 +665,7 @@
 - [Bug 4106: a stranger's burst held a deposit until its account was liquidated](fixed/ordering/bug-4106-a-burst-holds-a-deposit.md)
 - [Bug 4264: a burst still held a deposit if its account had an order waiting](fixed/ordering/bug-4264-a-burst-holds-a-deposit-behind-its-own-order.md)
 - [Bug 4340: after a restart of all, every cancel from the outage was urgent](fixed/ordering/bug-4340-every-cancel-from-an-outage-was-urgent.md)
+- [Bug 4363: a book that replayed kept its last blocks decoded for admission](fixed/ordering/bug-4363-news-for-admission-counted-in-blocks.md)
 
 ## fixed/recovery
 

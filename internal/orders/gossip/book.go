@@ -22,6 +22,8 @@ import (
 const (
 	// maxBookNews bounds the blocks that admission has yet to hear of. Beyond it the book waits.
 	maxBookNews = 64
+	// It also waits while those blocks have maxUnheardOutcomes, since each keeps about 500 bytes of its block in memory.
+	maxUnheardOutcomes = 1 << 20
 
 	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
 	outcomesAtOnce  = 1024
@@ -64,6 +66,16 @@ func (p *Publisher) postBookNews(tell func()) {
 	}
 }
 
+func (p *Publisher) awaitRoomForNews() {
+	for p.unheardOutcomes.Load() >= maxUnheardOutcomes {
+		select {
+		case <-p.heardWake:
+		case <-p.stopped:
+			return
+		}
+	}
+}
+
 // Unheeded says that the block of the next Took may have left cancels of those envelopes undone.
 func (p *Publisher) Unheeded(envelopes []*envelope.Envelope) {
 	p.postBookNews(func() {
@@ -76,7 +88,12 @@ func (p *Publisher) Unheeded(envelopes []*envelope.Envelope) {
 // Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
 // Terms has those of each outcome, by its sequence in the block.
 func (p *Publisher) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement, terms []match.Terms) {
+	outcomes := int64(len(terms))
+	p.awaitRoomForNews()
+	p.unheardOutcomes.Add(outcomes)
 	p.postBookNews(func() {
+		defer p.heardWake.raise()
+		defer p.unheardOutcomes.Add(-outcomes)
 		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
 			p.tookEnvelopes(cutTime, part)
 		}

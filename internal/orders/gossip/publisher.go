@@ -42,6 +42,9 @@ type Publisher struct {
 	bookNews   chan func()   // for followBook to carry out, in order
 	stopped    chan struct{} // closed when followBook has ended
 
+	unheardOutcomes atomic.Int64 // of the blocks in bookNews
+	heardWake       signal       // those have become fewer
+
 	shortLog     *rate.Limiter // of the lines that say that the lane is short of room
 	directUpload *rate.Limiter // in bytes
 
@@ -70,6 +73,7 @@ func newPublisher(cfg *Config, now time.Time) *Publisher {
 		sealWake:     newSignal(),
 		dueWake:      newSignal(),
 		floorsWake:   newSignal(),
+		heardWake:    newSignal(),
 		unheard:      make(chan laneNews, maxUnheard),
 		protocol3:    newProtocol3(),
 		bookNews:     make(chan func(), maxBookNews),
