@@ -385,6 +385,7 @@
 - [Bug 4322: in an overload, liars' rests ended by accident](fixed/consensus/bug-4322-a-moment-of-lag-ends-a-rest.md)
 - [Bug 4323: careful cuts went on for minutes or hours with no cause](fixed/consensus/bug-4323-careful-cuts-with-no-cause.md)
 - [Bug 4324: in a crash, hosts that were about to fail a turn found no place to rest](fixed/consensus/bug-4324-slow-turns-crowd-out-slow-hosts.md)
+- [Bug 4325: a proposer with two turns in a row got no time for its second match](fixed/consensus/bug-4325-no-time-for-a-second-height.md)
 
 ## fixed/ledger
 

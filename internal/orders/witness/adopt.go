@@ -56,7 +56,7 @@ func (s *Service) openersRequest(head voter.Head) (*Request, floor.Instant) {
 		return nil, 0
 	}
 	d := s.desks[outlook.Proposers[0]]
-	m, heard := d.firstMatch.Load(), d.hearingFor(next.Height).Load()
+	m, heard := d.of(next.Height).firstMatch.Load(), d.of(next.Height).heard.Load()
 	if m == nil || heard == nil || m.request.slot != next || heard.name != nameOf(m.request, d.proposer, 0) {
 		return nil, 0
 	}
@@ -78,7 +78,7 @@ func (s *Service) orphanedRequest(next slot) *Request {
 		return nil
 	}
 	for _, d := range s.seatedDesks() {
-		m := d.firstMatch.Load()
+		m := d.of(next.Height).firstMatch.Load()
 		if m == nil || !m.ended.IsZero() || m.request.slot != next {
 			continue
 		}

@@ -59,9 +59,9 @@ func TestWhenRoundOneNamesTheOpenersCutAgain(t *testing.T) {
 			if err := n.ask(q, time.Minute); err != nil {
 				t.Fatal(err)
 			}
-			matched := *v.desks[0].firstMatch.Load()
+			matched := *v.desks[0].of(1).firstMatch.Load()
 			matched.began = matched.ended.Add(-s.match)
-			v.desks[0].firstMatch.Store(&matched)
+			v.desks[0].of(1).firstMatch.Store(&matched)
 			v.outlook.Store(s.outlook)
 			if v.Lanes = (allHasSpread{v.Lanes}); c.change != nil {
 				c.change(v)
@@ -78,7 +78,7 @@ func TestACutThatIsNamedAgainKeepsTheTimeOfItsMatch(t *testing.T) {
 	n := newNetwork(t)
 	v, now := n.validators[2], time.Now()
 	named := func(proposer int, cutTime unit.Time, took time.Duration) {
-		v.desks[proposer].firstMatch.Store(&timedMatch{1, now.Add(-took), now, &Request{slot: n.first(), Time: cutTime}})
+		v.desks[proposer].of(1).firstMatch.Store(&timedMatch{1, now.Add(-took), now, &Request{slot: n.first(), Time: cutTime}})
 	}
 	named(0, 7, time.Second)
 	named(1, 7, 0)

@@ -24,7 +24,7 @@ func IsPremature(cut unit.Time) bool {
 // NamedPrematureCut reports whether a proposer's last cut for that height was premature when it came. Its clock then
 // explains the failure of its round, and no other cut need fail.
 func (s *Service) NamedPrematureCut(proposer unit.Validator, height unit.Height) bool {
-	heard := s.desks[proposer].hearingFor(height).Load()
+	heard := s.desks[proposer].of(height).heard.Load()
 	return heard != nil && heard.height == height && heard.isPremature
 }
 

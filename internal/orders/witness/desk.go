@@ -44,15 +44,24 @@ var errAbstain = errors.New("abstaining")
 // the one in hand, so a peer can queue no work.
 type desk struct {
 	*Service
-	proposer   unit.Validator
-	inbox      *watch.Value[*question]    // the newest
-	firstMatch atomic.Pointer[timedMatch] // of the proposer's latest turn
-	heard      [2]atomic.Pointer[hearing] // see hearingFor
+	proposer unit.Validator
+	inbox    *watch.Value[*question] // the newest
+	heights  [2]deskHeight           // see of
 
 	turn      turn // only serve uses these
 	questions int
-	matches   int // those of the questions whose cuts were matched
 }
+
+// A deskHeight is what a desk keeps of its proposer's requests for one height.
+type deskHeight struct {
+	heard      atomic.Pointer[hearing]
+	firstMatch atomic.Pointer[timedMatch] // of the proposer's latest turn
+	matches    int                        // those of the turn's questions whose cuts were matched; only serve uses it
+}
+
+// of keeps two heights apart, since one proposer may have a round of the open height and also open the next.
+// What it returns may be of another height.
+func (d *desk) of(height unit.Height) *deskHeight { return &d.heights[height%2] }
 
 // A question is a request and the time at which it came, which may be long before the desk is free for it.
 type question struct {
@@ -104,7 +113,7 @@ func (d *desk) ready(ctx context.Context, turns Turns, q *question) (voter.Head,
 	if now.height, now.round = turns.Round(); now != d.turn {
 		d.turn = now
 		d.questions = 0
-		d.matches = 0
+		d.heights[0].matches, d.heights[1].matches = 0, 0
 	}
 	if d.questions++; d.questions > maxQuestions {
 		return voter.Head{}, false
@@ -149,7 +158,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *question) {
 	}
 	matched, took, err := d.match(ctx, turns, head, q)
 	if errors.Is(err, replica.ErrMoved) { // the parent's trial was undone, but it may still commit
-		d.matches--
+		d.of(q.Height).matches--
 		if head, ok = d.parentOf(ctx, q.slot); ok {
 			matched, took, err = d.match(ctx, turns, head, q)
 		}
@@ -226,8 +235,8 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 	if err := d.judge(head, q.Cut); err != nil {
 		return nil, 0, err
 	}
-	d.matches++
-	if d.matches == 1 {
+	d.of(q.Height).matches++
+	if d.of(q.Height).matches == 1 {
 		defer d.timeMatch(q.Request)()
 	}
 	awaitSaved := d.Lanes.Save(q.Height, from, q.Cut)
@@ -258,7 +267,7 @@ func (d *desk) match(ctx context.Context, turns Turns, head voter.Head, q *quest
 // claimCores has gossip give way to the match of a proposer's first cut. The next proposer goes on
 // verifying, because its own cut may be due as soon as the match ends, and would leave out all that had waited.
 func (d *desk) claimCores(turns Turns, height unit.Height) (release func()) {
-	if d.matches > 1 || turns.Opens(int(d.Self), uint64(height+1)) {
+	if d.of(height).matches > 1 || turns.Opens(int(d.Self), uint64(height+1)) {
 		return func() {}
 	}
 	return d.Lanes.GiveWay()

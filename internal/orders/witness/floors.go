@@ -10,7 +10,6 @@ package witness
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/base/watch"
@@ -38,9 +37,6 @@ func nameOf(q *Request, proposer unit.Validator, round int32) unit.Hash {
 	return unit.Sum(wire.AppendInt(wire.AppendUint(q.Append(nil), proposer), int64(round)))
 }
 
-// hearingFor keeps two heights apart. A proposer that also opens the next height asks for that while its block is on the way.
-func (d *desk) hearingFor(height unit.Height) *atomic.Pointer[hearing] { return &d.heard[height%2] }
-
 // hear starts the stopwatch for a request, and returns its name. A request for a height that is not open counts for round 0.
 func (d *desk) hear(q *Request) unit.Hash {
 	var round int32
@@ -50,7 +46,7 @@ func (d *desk) hear(q *Request) unit.Hash {
 		}
 	}
 	heard := &hearing{nameOf(q, d.proposer, round), d.Lanes.Now(), q.Height, IsPremature(q.Time)}
-	d.hearingFor(q.Height).Store(heard)
+	d.of(q.Height).heard.Store(heard)
 	return heard.name
 }
 
@@ -62,7 +58,7 @@ func (d *desk) heardAt(q *Request, round int32) floor.Instant {
 	at := now
 	for r := max(round-1, 0); r <= round; r++ {
 		name := nameOf(q, d.proposer, r)
-		if own := d.hearingFor(q.Height).Load(); own != nil && own.name == name {
+		if own := d.of(q.Height).heard.Load(); own != nil && own.name == name {
 			at = min(at, own.at)
 		}
 		if named, ok := d.Lanes.Named(name); ok {

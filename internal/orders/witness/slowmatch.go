@@ -29,13 +29,13 @@ type timedMatch struct {
 // timeMatch notes a match that begins now. The caller calls ended when it ends.
 func (d *desk) timeMatch(q *Request) (ended func()) {
 	began := time.Now()
-	d.firstMatch.Store(&timedMatch{height: q.Height, began: began, request: q})
-	return func() { d.firstMatch.Store(&timedMatch{q.Height, began, time.Now(), q}) }
+	d.of(q.Height).firstMatch.Store(&timedMatch{height: q.Height, began: began, request: q})
+	return func() { d.of(q.Height).firstMatch.Store(&timedMatch{q.Height, began, time.Now(), q}) }
 }
 
 // matchTime is how long this validator has spent on the proposer's cut for that height.
 func (d *desk) matchTime(height unit.Height) time.Duration {
-	switch m := d.firstMatch.Load(); {
+	switch m := d.of(height).firstMatch.Load(); {
 	case m == nil || m.height != height:
 		return 0
 	case m.ended.IsZero():
@@ -48,20 +48,21 @@ func (d *desk) matchTime(height unit.Height) time.Duration {
 // MatchTime is how long this validator has spent on a proposer's first cut for that height, up to the proposer's own limit.
 // That includes its match for another who named the cut before, since the block is no quicker to make and send.
 func (s *Service) MatchTime(proposer unit.Validator, height unit.Height) time.Duration {
-	took, own := s.desks[proposer].matchTime(height), s.desks[proposer].firstMatch.Load()
+	took, own := s.desks[proposer].matchTime(height), s.desks[proposer].of(height).firstMatch.Load()
 	for _, d := range s.seatedDesks() {
-		if other := d.firstMatch.Load(); own != nil && other != nil && own.request.isSameAs(other.request) {
+		if other := d.of(height).firstMatch.Load(); own != nil && other != nil && own.request.isSameAs(other.request) {
 			took = max(took, d.matchTime(height))
 		}
 	}
 	return min(took, s.matchLimit())
 }
 
-// IsMatching reports whether this validator is matching a proposer's first cut. Its limit is twice the proposer's own,
-// so that the others are still waiting when the proposer gives up and offers an empty block.
+// IsMatching reports whether this validator is matching a proposer's first cut for the open height. Its limit is twice the
+// proposer's own, so that the others are still waiting when the proposer gives up and offers an empty block.
 func (s *Service) IsMatching(proposer unit.Validator) bool {
-	m := s.desks[proposer].firstMatch.Load()
-	return m != nil && m.ended.IsZero() && time.Since(m.began) < 2*s.matchLimit()
+	open := s.Head.Load().Height + 1
+	m := s.desks[proposer].of(open).firstMatch.Load()
+	return m != nil && m.height == open && m.ended.IsZero() && time.Since(m.began) < 2*s.matchLimit()
 }
 
 func (s *Service) matchLimit() time.Duration {
@@ -71,9 +72,9 @@ func (s *Service) matchLimit() time.Duration {
 // queueTime is how long the match of this validator's own cut has waited for that of an earlier round's. That must not
 // use up its allowance, or a proposer that crashed after a heavy cut would cost the next one its turn too.
 func (s *Service) queueTime(height unit.Height) (waited time.Duration) {
-	own := s.desks[s.Self].firstMatch.Load()
+	own := s.desks[s.Self].of(height).firstMatch.Load()
 	for _, d := range s.desks {
-		other := d.firstMatch.Load()
+		other := d.of(height).firstMatch.Load()
 		if own != nil && other != nil && other.height == height && other.began.Before(own.began) && !other.ended.IsZero() {
 			waited = max(waited, other.ended.Sub(own.began))
 		}

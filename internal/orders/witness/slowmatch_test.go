@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/orders/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -76,7 +78,7 @@ func TestEachEmptyBlockRaisesTheLimitOnAMatchAndStopsNoClockByItself(t *testing.
 		}
 		limit := 2 * firstMatchLimit << empty
 		for lasted, stopsClock := range map[time.Duration]bool{limit * 3 / 5: true, limit: false} {
-			v.desks[0].firstMatch.Store(&timedMatch{height: n.height() + 1, began: time.Now().Add(-lasted)})
+			v.desks[0].of(n.height() + 1).firstMatch.Store(&timedMatch{height: n.height() + 1, began: time.Now().Add(-lasted)})
 			if v.IsMatching(0) != stopsClock {
 				t.Errorf("after %d empty blocks, that a match of %v stops the clock is %v", empty, lasted, !stopsClock)
 			}
@@ -123,5 +125,28 @@ func TestACutThatIsStillBeingMatchedOutlivesItsProposer(t *testing.T) {
 		if got := v.orphanedRequest(next) == q; got != c.want {
 			t.Errorf("if %s, that the cut is adopted is %v", name, got)
 		}
+	}
+}
+
+// Bug 4325. Both requests come in round 0, since the proposer of round 1 asks as soon as it has given that up.
+func TestAProposersCutForTheNextHeightDoesNotUseUpTheTimeForItsMatchAtThisOne(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	v := n.validators[1]
+	opened, err := v.voter.Check(1, n.propose(2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	meshtest.Eventually(t, "the opener's cut is matched", func() bool { return v.Replica.Position.Load().Expects(1, opened.State.Root()) })
+	n.proposer.Store(0)
+	n.next.Store(0)
+	for _, parent := range []voter.Head{{Height: 1, State: opened.State}, v.Head.Load()} {
+		q := Request{slot: slotAfter(parent), Time: max(unit.TimeOf(time.Now()), parent.Earliest()), Cut: v.cutAfter(parent)}
+		if err := n.ask(q, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if open, next := v.MatchTime(0, 1), v.MatchTime(0, 2); open == 0 || next == 0 {
+		t.Errorf("its matches earn %v at the open height, and %v at the next", open, next)
 	}
 }

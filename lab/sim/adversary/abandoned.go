@@ -5,13 +5,15 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/lab/sim/dice"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Every book matches such a liar's cut, as it does that of an honest proposer whose host then stalls.
 const abandon waste = "name a true cut, and propose nothing"
 
 // runAbandoned has the load of a crash in prices, in which a match takes a share of the time that its cut covers. So a
-// failed round makes the next cut heavier. One liar that never rests abandons its cuts, and most must commit all the same.
+// failed round makes the next cut heavier. One liar that never rests abandons its cuts, and some must commit all the same.
+// Others are too light or too old for that.
 func (w *world) runAbandoned() {
 	const settle, watchFor = 10 * time.Second, 60 * time.Second
 	w.corrupt(true)
@@ -23,7 +25,7 @@ func (w *world) runAbandoned() {
 	go w.reportOften()
 	costs := w.drawCosts(dice.Between(350*time.Millisecond, 500*time.Millisecond)) // of each second's orders
 	w.slowness = func(m *machine, parent *ledger.State) time.Duration {
-		return time.Duration(float64(costs[m]) * time.Since(parent.Time().Clock()).Seconds())
+		return time.Duration(float64(costs[m]) * w.spanAfter(parent.Time()).Seconds())
 	}
 	time.Sleep(settle)
 
@@ -47,7 +49,17 @@ func (w *world) runAbandoned() {
 		w.counts["milliseconds that the oldest orders of abandoned cuts waited"] += int(w.judge.lastCut.Sub(before.Clock()).Milliseconds())
 	}
 	w.counts["abandoned cuts"], w.counts["abandoned cuts that committed"] = abandoned, adopted
-	if 2*adopted <= abandoned {
+	if 5*adopted <= abandoned {
 		w.fail("only %d of %d abandoned cuts committed", adopted, abandoned)
 	}
+}
+
+// spanAfter is about how much time the cut after another covers. A book that trails matches one that has committed.
+func (w *world) spanAfter(cut unit.Time) time.Duration {
+	for _, b := range w.judge.Since(0) {
+		if next := b.State.Time(); next > cut {
+			return (next - cut).Duration()
+		}
+	}
+	return time.Since(cut.Clock())
 }
