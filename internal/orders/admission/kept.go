@@ -86,7 +86,7 @@ func (q *Queue) takeUp(w waiting, now unit.Time) {
 	// Its sender has tried several validators meanwhile, and each would carry its copy as soon as it saw the order.
 	retry := w
 	retry.since = now
-	if way.entersTheLane() && !w.letDown && q.isEarlyRetry(retry, q.copies.marksOf(w.Envelope), now) {
+	if way.entersTheLane() && !w.letDown && !w.isOwed && q.isEarlyRetry(retry, q.copies.marksOf(w.Envelope), now) {
 		w, way = retry, heldRetry
 	}
 	q.enter(w, way, now)

@@ -129,3 +129,15 @@ func TestAKeptRetryWaitsForTheLaneThatHasTakenItUpFirst(t *testing.T) {
 	r.wait(tick)
 	require.True(t, r.hasCarried(e), "the first block has left it out")
 }
+
+func TestACancelThatIsOwedWaitsNeitherForTheBookNorForAnotherLane(t *testing.T) {
+	r := newOutageRig(t)
+	r.commit(r.now, true)
+	e := r.envelope(1, cancel(unit.ID(r.lastCut+10*unit.Second)))
+	e.IsBackup = true
+	r.wait(3 * unit.Second)
+	r.hear(e)
+	r.Inherit(Outstanding{Envelope: e}, r.now)
+	r.wait(tick)
+	require.True(t, r.hasCarried(e))
+}

@@ -63,7 +63,7 @@ func (r *Replica) adopt(ctx context.Context, s Snapshot) error {
 		s.Book = io.TeeReader(s.Book, checksum)
 	}
 	var summarised func(unit.Time)
-	if b.matcher, summarised, err = r.readBook(s.State.Genesis(), nil, s.Book); err != nil {
+	if b.matcher, summarised, err = r.readBook(s.State.Genesis(), s.Book); err != nil {
 		return err
 	}
 	if err := r.unlessOvertaken(func() { summarised(s.State.Time()) }); err != nil {
@@ -200,13 +200,13 @@ func (r *Replica) replay(ctx context.Context, b *rebuilt, s, next step) (work un
 func (r *Replica) AdoptedAt() unit.Height { return unit.Height(r.adoptedAt.Load()) }
 
 // readBook makes a matcher from a checkpoint, or from nil an empty one. The caller calls adopted, for the sake of admission.
-func (r *Replica) readBook(g *genesis.Genesis, bases []io.Reader, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+func (r *Replica) readBook(g *genesis.Genesis, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
 	began := time.Now()
 	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID, unit.Market, bool)) {
 		if checkpoint == nil {
 			matcher = match.New(g)
 		} else {
-			matcher, err = match.RestoreListing(g, bases, checkpoint, add)
+			matcher, err = match.RestoreListing(g, nil, checkpoint, add)
 		}
 	})
 	if err == nil {

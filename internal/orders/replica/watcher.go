@@ -72,7 +72,7 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 
 // startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
 func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
-	matcher, adopted, _ := r.readBook(state.Genesis(), nil, nil) // It reads nothing.
+	matcher, adopted, _ := r.readBook(state.Genesis(), nil) // It reads nothing.
 	if !r.saveEmpty(height, state, matcher) {
 		return
 	}
