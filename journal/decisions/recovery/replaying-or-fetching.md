@@ -2,7 +2,7 @@
 
 Status: current. It replaces the rule of 20 s and half a period that came with [one snapshot](one-snapshot.md).
 
-**The target is missed.** A book that was 80 s away at the peak should be current 15 s after its start. On two cores it takes 48 to 65 s, and its replay is only about a tenth faster than before.
+**The target is missed.** A book that was 80 s away at the peak should be current 15 s after its start. On separate machines it takes 40 s at best, and its replay is only about a tenth faster than before.
 Neither way can reach 15 s on such hosts while a peer's newest proven book is minutes old. [Bug 3944](../../bugs/open/bug-3944-a-restart-at-the-peak-is-slow.md) stays open.
 
 ## The limits
@@ -52,6 +52,12 @@ No snapshot was of use, so this shows the second change. Their checkpoints diffe
 | A current book after, s | 78.0 / 65.3 | 65.3 / 52.8 | 51.5 / 48.0 |
 | The most resident, MiB | 4,499 / 4,091 | 4,475 / 4,114 | 4,464 / 4,106 |
 
+`comebacks-at-peak.toml` then ran once on 13 separate machines of 4 cores, at 2577aa7d, with no violation. Two of the four returners were current after 40 and 41 s, at about 11 blocks a second. The other two were not after 45 s.
+The follower spent 94 to 98% of its time in the match. None fetched, and rightly: the only snapshot was under 40 blocks ahead of the first two.
+
+One more paired run had an absence of 125 s, which spanned a snapshot. Neither took it, and after 80 s the books trailed by 186 blocks without these changes and 84 with them, having begun 41 apart.
+The ledger needed 32 s beside the replay, and by then the book was within 70 blocks of the snapshot. **So no run at the peak has yet taken a snapshot by the new rule.**
+
 **What it costs.** A returner answers `trailing` about finished orders for longer, until the index has read them back. A book that trails by over two blocks of a crash works their ledgers out itself, with a sixth more CPU.
 A book that is stuck asks its peers after 5 s and the time of a reading, where it waited for 20.
 
@@ -76,4 +82,7 @@ None of these was built. The times are arithmetic, for the better hosts, where r
 | All write their deltas at the same heights, and vote on them as on snapshots | About 20 s | Nothing more is written, but all write at once, which their phases are there to prevent. Their bases must agree too |
 | A header's digest of the book that cannot be forged, so that any peer's checkpoint proves itself | 15 to 20 s | It must cover all of the book's state, and every match pays for it |
 
-After an absence of minutes, the replay also competes with the ledger for the cores, though a snapshot will replace it. To pause it and download meanwhile should save 10 to 15 s there.
+Two smaller things are left.
+
+- The replay competes with the ledger for the cores, which puts off both the validator's votes and any download. After an absence of minutes, to pause the replay and download meanwhile should save 10 to 15 s.
+- A book writes few checkpoints while it catches up, and no snapshot that it has missed. One that was killed 5 s after it had caught up began again from its old checkpoint, 408 blocks behind.
