@@ -107,6 +107,7 @@
 - [Exits that belong to a position](matching/exits.md)
 - [A flat book, read account by account](matching/flat-book.md)
 - [How short a match can be with today's rules](matching/floor-of-a-match.md)
+- [From one heavy block's cut to the next](matching/from-cut-to-cut.md)
 - [Giving way to a match](matching/giving-way-to-a-match.md)
 - [The setting signed last stands](matching/last-setting-stands.md)
 - [Makers before takers](matching/makers-before-takers.md)
