@@ -45,6 +45,7 @@ import (
 // The gate finds these out by type assertions.
 var (
 	_ gate.Forwarder  = (*observer)(nil)
+	_ gate.Inquirer   = (*observer)(nil)
 	_ gate.Bookkeeper = (*observer)(nil)
 )
 

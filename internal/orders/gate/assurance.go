@@ -60,8 +60,8 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 	if a.fate == nil || !nodeHasCancels(verdict) {
 		return verdict
 	}
-	if a.from.forwarder != nil { // An upstream that says that it has dropped an order may be lying.
-		if awaitStanding(ctx, a.from.forwarder.Entry, a.envelope, a.until) == admission.Assured {
+	if a.from.inquirer != nil { // An upstream that says that it has dropped an order may be lying.
+		if awaitStanding(ctx, a.from.inquirer.Entry, a.envelope, a.until) == admission.Assured {
 			return verdict
 		}
 		return ErrInDoubt
@@ -268,8 +268,8 @@ func (g *Gate) Standings(ctx context.Context, envelopes []unit.Fingerprint, wait
 
 // Entries is Standings for the orders that had to wait. One is Assured once it is in a lane, and Doubtful once it has been dropped.
 func (g *Gate) Entries(ctx context.Context, envelopes []unit.Fingerprint, wait time.Duration) []admission.Standing {
-	if g.forwarder != nil {
-		return awaitFirst(ctx, g.forwarder.Entry, envelopes, wait)
+	if g.inquirer != nil {
+		return awaitFirst(ctx, g.inquirer.Entry, envelopes, wait)
 	}
 	if len(envelopes) > 0 {
 		waiting, cancel := context.WithTimeout(ctx, wait)

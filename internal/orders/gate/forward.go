@@ -30,16 +30,20 @@ type Forwarder interface {
 	// For each, await returns nil if an upstream says that it has it, ErrInDoubt if it may have reached one,
 	// and otherwise why it was sent to none.
 	Forward([]*envelope.Envelope) (await func() []error)
+}
+
+// An Inquirer is a Forwarder that asks its upstreams about the orders that wait there.
+type Inquirer interface {
 	// Entry is Pending while an upstream that has an envelope has yet to say that its orders are in a lane, and then Assured.
 	// It is Doubtful for one that has not had to wait. The channel is closed when it may have changed.
 	Entry(unit.Fingerprint) (admission.Standing, <-chan struct{})
 }
 
 func (g *Gate) waitsUpstream(envelope unit.Fingerprint) bool {
-	if g.forwarder == nil {
+	if g.inquirer == nil {
 		return false
 	}
-	entry, _ := g.forwarder.Entry(envelope)
+	entry, _ := g.inquirer.Entry(envelope)
 	return entry == admission.Pending
 }
 

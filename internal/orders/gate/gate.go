@@ -61,6 +61,7 @@ type Gate struct {
 
 	recoveries recoveryCores
 	forwarder  Forwarder     // nil on a validator
+	inquirer   Inquirer      // likewise
 	lane       HeldLane      // nil on an observer. Its lock comes before mu, and covers every call of the publisher, keeper and appraiser.
 	inLine     chan struct{} // has a token for each call that waits for that lock, or has it
 	publisher  publisher
@@ -85,6 +86,7 @@ type Gate struct {
 // New returns a Gate to node's lane. node.Ledger must already work.
 func New(node Node) *Gate {
 	forwarder, _ := node.(Forwarder)
+	inquirer, _ := node.(Inquirer)
 	keeper, _ := node.(Keeper)
 	appraiser, _ := node.(Appraiser)
 	expecter, _ := node.(Expecter)
@@ -98,6 +100,7 @@ func New(node Node) *Gate {
 		publisher:  node,
 		counters:   newCounters(),
 		forwarder:  forwarder,
+		inquirer:   inquirer,
 		keeper:     keeper,
 		appraiser:  appraiser,
 		expecter:   expecter,

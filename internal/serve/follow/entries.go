@@ -12,7 +12,7 @@ import (
 // isWaiting reports whether an upstream's verdict says that it has taken an envelope, whose orders are in no lane yet.
 func isWaiting(verdict error) bool { return verdict == error(admission.ErrWaiting) }
 
-// Entry is that of gate.Forwarder.
+// Entry is that of gate.Inquirer.
 func (f *Forwarder) Entry(envelope unit.Fingerprint) (admission.Standing, <-chan struct{}) {
 	return f.entries.standing(envelope)
 }
