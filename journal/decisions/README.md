@@ -45,6 +45,7 @@
 - [Cheaper quiet blocks: small gains, and no half](consensus/cheaper-quiet-blocks.md)
 - [A report for CometBFT's maintainers](consensus/cometbft-report.md)
 - [Votes go straight to everyone; flooding only repairs](consensus/consensus-gossip.md)
+- [Timing a cut by its parent's polka](consensus/cutting-by-the-polka.md)
 - [The starting design: what was measured and set aside before any code](consensus/design-starting-point.md)
 - [Early words, and a body before its proposal](consensus/early-words.md)
 - [An engine that can be read a piece at a time](consensus/engine-layout.md)

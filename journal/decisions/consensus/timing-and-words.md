@@ -1,6 +1,6 @@
 # Timing a cut by its parent's proposal, and words for all
 
-Status: current.
+Status: current, and extended by [timing by the polka](cutting-by-the-polka.md).
 
 **The roofline** of a block is a proposal and two rounds of votes: 228 ms on the five regions of `peak.toml`, and 328 with 19 of 60 down. All else can overlap the vote before.
 
