@@ -2,7 +2,7 @@
 
 **Status: fixed.** A run of `crash-with-liars.toml` on 16 separate machines found it. Four of the hosts had lost over a core to other guests.
 
-**How it showed.** Three slow hosts each failed a second turn, 6 to 18 s after their first. Each such height took 1.2 to 1.9 s.
+**How it showed.** Three slow hosts each failed a second turn, 6 to 18 s after their first. Each such height took 1 to 1.9 s.
 
 **The likely cause.** The five places went to the longest rests. A heavy block makes its turn slow whoever proposes it, and earns up to 120 s. Strain earns 8 s, and an excused strike 30.
 So the two rests that foretell a failure came last. The run's headers were not kept, and so this is an inference, which the rota's model bears out.
