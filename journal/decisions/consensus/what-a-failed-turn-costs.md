@@ -63,8 +63,9 @@ Among 7 there were two halts with it and one without, so it is no cure for the w
 
 ## Wrong guesses
 
-- That no honest turn had failed in the first run, by one validator's log. That validator's own had: the others took it for mute, as it had been too slow to vote for two heights.
-  It made its block in time, so it would still not own up, and its strike can still push a liar out.
+- That no honest turn had failed in the first run, by one validator's log. That validator's own had: the four validators farthest from it took it for mute.
+  It had voted at both heights before, so its votes were probably held up on those links, perhaps behind a large block. That was not traced, and two later runs had no such round.
+  A proposer so wronged does not own up, and its strike can still push a liar out.
 - That a short excused rest was enough. It ranked below every slow turn, and the next run showed those hosts failing again.
 - That the lab needed no change. A liar that never votes now loses its turns before it may have told the lies that need one, which fails a run. It now votes every 3 s until they are told.
   That is also how a real liar evades the rule, and it then has one turn and a rest, as before.
