@@ -176,6 +176,7 @@
 - [Bug 4271: A released bot lost a block that it could have read](fixed/api/bug-4271-a-released-bot-loses-a-block.md)
 - [Bug 4272: One slow reader kept out every other large answer](fixed/api/bug-4272-one-slow-reader-keeps-out-large-answers.md)
 - [Bug 4273: Behind a proxy, two slow readers stopped everybody's ordinary answers](fixed/api/bug-4273-two-slow-readers-behind-a-proxy.md)
+- [Bug 4312: a node that stalled for a moment shed the orders that had come meanwhile](fixed/api/bug-4312-a-stall-shed-orders.md)
 - [Bug 4371: an observer called orders shed that then rested](fixed/api/bug-4371-shed-though-it-still-waits.md)
 
 ## fixed/bridge
@@ -665,6 +666,10 @@
 - [Bug 4105: a short pause held a deposit until its account was liquidated](fixed/ordering/bug-4105-a-pause-holds-a-deposit.md)
 - [Bug 4106: a stranger's burst held a deposit until its account was liquidated](fixed/ordering/bug-4106-a-burst-holds-a-deposit.md)
 - [Bug 4264: a burst still held a deposit if its account had an order waiting](fixed/ordering/bug-4264-a-burst-holds-a-deposit-behind-its-own-order.md)
+- [Bug 4310: every lane stopped at once, eight seconds into an overload](fixed/ordering/bug-4310-every-lane-stopped-at-once.md)
+- [Bug 4311: the verification of batches waited for the validator's traders](fixed/ordering/bug-4311-verification-waited-for-traders.md)
+- [Bug 4313: the window shed a crash that blocks were carrying](fixed/ordering/bug-4313-a-crash-that-fitted-was-shed.md)
+- [Bug 4314: a busy validator's gate served one stream in each turn of the lane's lock](fixed/ordering/bug-4314-one-stream-a-turn.md)
 - [Bug 4340: after a restart of all, every cancel from the outage was urgent](fixed/ordering/bug-4340-every-cancel-from-an-outage-was-urgent.md)
 - [Bug 4363: a book that replayed kept its last blocks decoded for admission](fixed/ordering/bug-4363-news-for-admission-counted-in-blocks.md)
 

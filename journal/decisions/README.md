@@ -143,6 +143,7 @@
 ## ordering
 
 - [From the socket to the matcher, at a million messages a second](ordering/a-million-messages.md)
+- [The window goes by the book's speed, and by what it has to spare](ordering/a-window-with-slack.md)
 - [When a cancel is called received](ordering/assured-cancels.md) (replaced)
 - [The sender says which copy is a backup](ordering/backups.md)
 - [Claims in brief, on the ticks of batches](ordering/brief-claims.md)
@@ -170,6 +171,7 @@
 - [How batches spread: straight to everyone, or through relays](ordering/spreading-batches.md)
 - [A stated capacity, and a window](ordering/stated-capacity.md)
 - [Takers at the cap, and liquidations in cancel-only blocks](ordering/takers-and-liquidations-at-the-limit.md)
+- [The lane's lock at five times the peak](ordering/the-lanes-lock.md)
 - [Trouble that fed itself](ordering/trouble-that-feeds-itself.md)
 - [The window goes by what commits](ordering/window-by-what-commits.md)
 - [One budget of work](ordering/work-budget.md)

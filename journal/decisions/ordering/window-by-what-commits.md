@@ -1,6 +1,6 @@
 # The window goes by what commits
 
-Status: current. [A later entry](riding-out-a-pause.md) adds hiccups and the book's measured time.
+Status: current. Later entries add [hiccups](riding-out-a-pause.md) and [the book's measured speed](a-window-with-slack.md).
 
 ## The question for separate machines
 
