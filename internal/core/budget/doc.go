@@ -41,10 +41,10 @@
 // When:
 //
 //   - Usually. The speed is: The budget, as far as that would keep the book matching for at most 70% of its time. A book with
-//     speed to spare gets more, up to 4 s of what blocks carry. Its speed is the work of its last matches over their time.
-//     While its matches take under 60 ms, it is the budget less what its fills will cost, where a fill counts as 20 units.
-//     But it is never less than 95% of what blocks have really carried. The window on 4 cores: 870,000 at the peak, which lasts
-//     5 s.
+//     speed to spare gets more, up to 4 s of what blocks carry, and so does any while most of the power reports that it has.
+//     Its speed is the work of its last matches over their time. While its matches take under 60 ms, it is the budget less what
+//     its fills will cost, where a fill counts as 20 units. But it is never less than 95% of what blocks have really carried.
+//     The window on 4 cores: 870,000 at the peak, which lasts 5 s.
 //   - This validator's cores have been 95% full for a second, or the last two cuts were over halt_gap_us apart. The speed is:
 //     95% of what blocks have really carried. The window on 4 cores: 320,000 at the peak.
 //

@@ -53,5 +53,8 @@ func (w *Window) NoteMatch(work unit.Work, took unit.Time) {
 func (w *Window) expectedOfBook() unit.Work {
 	busiest := w.matchSpeed * busiestPercent / 100
 	spare := max(busiest-w.work, 0)
-	return max(busiest, min(busiest+spareTimes*spare, w.work.During(longestWindow).PerSecond(windowTime)))
+	return max(busiest, min(busiest+spareTimes*spare, w.widest()))
 }
+
+// widest is the speed at which the window lasts longestWindow.
+func (w *Window) widest() unit.Work { return w.work.During(longestWindow).PerSecond(windowTime) }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -101,6 +102,41 @@ func TestTheWindowStaysOpenWhenTheLoadEnds(t *testing.T) {
 		f.NoteMatch(rate.During(promptly), took)
 		if block >= 20 && f.size() < peak.During(2*unit.Second) {
 			t.Fatalf("%d blocks later the window is %d", block-20, f.size())
+		}
+	}
+}
+
+// Its host has been robbed, and blocks go at the others' pace.
+func TestASlowBookShedsNothingWhileMostAreAtEase(t *testing.T) {
+	ready := block.Load{Capacity: 800_000}
+	idle, busy, unready := ready, ready, ready
+	idle.SetStrain(11)
+	busy.SetStrain(13)
+	unready.SetUnready(true)
+	for _, c := range []struct {
+		who        string
+		count      int
+		load       block.Load
+		age, lasts unit.Time
+	}{
+		{"most are at ease", validators/2 + 1, idle, unit.Second, 4 * unit.Second},
+		{"only liars and a few others say so", validators / 2, idle, unit.Second, 1900 * unit.Millisecond},
+		{"all are busy", validators, busy, unit.Second, 1900 * unit.Millisecond},
+		{"none has a book", validators, unready, unit.Second, 1900 * unit.Millisecond},
+		{"all said so long ago", validators, idle, 6 * unit.Second, 1900 * unit.Millisecond},
+	} {
+		f := newFlow()
+		for range 50 {
+			f.commit(promptly, peak, 0)
+			f.NoteMatch(peak.During(promptly), 2*promptly)
+		}
+		reports := make([]*block.Report, validators)
+		for v := range c.count {
+			reports[v] = &block.Report{Validator: unit.Validator(v), Time: f.now - c.age, Load: c.load}
+		}
+		f.NoteStrain(network.Validators, reports)
+		if want := peak.During(c.lasts); f.size() > want || f.size() < want*99/100 {
+			t.Errorf("when %s, the window is %d and not %d", c.who, f.size(), want)
 		}
 	}
 }

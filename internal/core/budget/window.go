@@ -48,6 +48,8 @@ type Window struct {
 	matches    [recentMatches]timedMatch // newest first
 	matchSpeed unit.Work                 // a second of matching
 	speedTells bool                      // The book is busy enough to show what it can do. Otherwise that speed is too low, if anything.
+
+	mostAreAtEase bool // see strain.go
 }
 
 // Committed notes a block with a cut of that time.
@@ -118,7 +120,7 @@ func LeastCutWork(b Budget, backlog unit.Work) unit.Work {
 // to show what it can do, that is guessed from the fills.
 func (w *Window) expected(b Budget) unit.Work {
 	if w.speedTells {
-		return min(b.Total, w.expectedOfBook())
+		return min(b.Total, max(w.expectedOfBook(), w.expectedOfOthers()))
 	}
 	if w.fills > 0 {
 		return max(b.Total*w.work/(w.work+fillWork*w.fills), b.Total/maxShrinkForFills)

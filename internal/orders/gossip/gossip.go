@@ -287,6 +287,7 @@ type Ledger interface {
 	Time() unit.Time
 	Budget() budget.Budget
 	CancelOnly() bool
+	LatestReports() []*block.Report
 	Charters() charter.History
 }
 

@@ -47,6 +47,8 @@ func (l fakeLedger) Cut() block.Cut              { return l.cut }
 func (l fakeLedger) Budget() budget.Budget       { return l.budget }
 func (l fakeLedger) CancelOnly() bool            { return false }
 
+func (fakeLedger) LatestReports() []*block.Report { return nil }
+
 func (fakeLedger) Charters() charter.History { return charter.Founding(new(genesis.Genesis)) }
 
 // Time is that of a ledger with no cut yet. The tests commit only when they choose to, and

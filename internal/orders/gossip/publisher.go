@@ -210,6 +210,7 @@ func (p *Publisher) committed(height unit.Height, state Ledger, usage []block.Us
 		if state.Time() != p.terms.CutTime {
 			p.cutCame = time.Now()
 			p.noteMatches()
+			p.window.NoteStrain(p.seats(), state.LatestReports())
 		}
 		p.terms.CancelOnly, p.terms.CutTime = state.CancelOnly(), state.Time()
 		p.reviewAwaited()
