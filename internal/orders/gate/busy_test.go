@@ -82,11 +82,16 @@ func (v *busyValidator) compete(ctx context.Context, group *sync.WaitGroup) {
 	}
 }
 
-// BenchmarkBusyGate offers 3,000 envelopes a second for each core, on 32 streams, and gives their wait for a verdict.
+// BenchmarkBusyGate offers 3,000 envelopes a second for each core, on one stream or many, and gives their wait for a verdict.
 // Each moves a quote of one of 20,000 accounts, which are as unequal as those of workloads/peak.toml.
 func BenchmarkBusyGate(b *testing.B) {
-	const accounts, streams, lasts = 20_000, 32, 3 * time.Second
 	cores.AddSpareThreads()
+	b.Run("one stream", func(b *testing.B) { benchmarkBusyGate(b, 1) })
+	b.Run("32 streams", func(b *testing.B) { benchmarkBusyGate(b, 32) })
+}
+
+func benchmarkBusyGate(b *testing.B, streams int) {
+	const accounts, lasts = 20_000, 3 * time.Second
 	var names []string
 	for i := range accounts {
 		names = append(names, fmt.Sprint("trader ", i))

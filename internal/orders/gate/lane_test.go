@@ -1,6 +1,9 @@
 package gate
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,12 +12,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/base/contain"
+	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/core/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/core/match"
 	"github.com/halyard-exchange/halyard/internal/orders/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -170,4 +177,44 @@ func TestAnOpenOrderPaysForOneCancelWhenTheAccountsRateIsSpent(t *testing.T) {
 		}
 		equal(t, "cancels in the lane", len(v.lane), 3)
 	})
+}
+
+// A fussyValidator has a bug that one envelope sets off.
+type fussyValidator struct {
+	*validator
+	fatal unit.ID
+}
+
+func (v *fussyValidator) Admits(e *envelope.Envelope) error {
+	if e.Nonce == v.fatal {
+		panic("a planted bug")
+	}
+	return nil
+}
+
+func TestALotThatIsScreenedInPartsKeepsItsOrderAndItsPanics(t *testing.T) {
+	v := &fussyValidator{validator: newValidator(traders())}
+	g := New(v)
+	g.verifier.batches = make(chan *signature.Batch, 4)
+	for range cap(g.verifier.batches) {
+		g.verifier.batches <- new(signature.Batch)
+	}
+	lot := func() (raws [][]byte, codes []string, taken []unit.ID) {
+		for i := range 3*heldAtOnce + 1 {
+			name, code := "nobody", "unknown_account"
+			if i%7 != 0 {
+				name, code, taken = "ana", "received", append(taken, v.nonce+1)
+			}
+			raws, codes = append(raws, v.sign(name, buy).Raw), append(codes, code)
+		}
+		return raws, codes, taken
+	}
+	raws, codes, taken := lot()
+	equal(t, "the verdicts", admit(trusted(t), g, raws...), strings.Join(codes, " "))
+	equal(t, "the lane is in order", slices.Equal(lanetest.Nonces(lane.Span{Envelopes: v.lane}), taken), true)
+
+	raws, _, _ = lot()
+	v.fatal = v.nonce
+	err := contain.Panics(func() error { return errors.New(admit(trusted(t), g, raws...)) })
+	equal(t, "the caller has the panic", errors.Is(err, contain.ErrPanicked), true)
 }

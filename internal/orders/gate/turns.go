@@ -5,8 +5,10 @@ package gate
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/base/contain"
 	"github.com/halyard-exchange/halyard/internal/core/ledger"
 	"github.com/halyard-exchange/halyard/internal/core/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -23,9 +25,9 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 	for next := 0; next < len(arrivals); {
 		var turn []candidate
 		for ; next < len(arrivals) && len(turn) < size; next += size {
-			decoded := v.decode(arrivals[:min(next+size, len(arrivals))], next, verdicts)
-			all = append(all, decoded...)
-			turn = append(turn, g.screen(ctx, decoded, v)...)
+			for _, part := range g.screenInParts(ctx, arrivals[:min(next+size, len(arrivals))], next, verdicts, v) {
+				all, turn = append(all, part.decoded...), append(turn, part.passed...)
+			}
 		}
 		for len(turn) > 0 {
 			var staked []candidate
@@ -51,6 +53,38 @@ func (g *Gate) admitInTurns(ctx context.Context, arrivals []Arrival, v view) (aw
 		countVerdicts(verdicts...)
 		return Verdicts{Errors: verdicts, Assurances: assurances, Height: v.height}
 	}
+}
+
+// A screenedPart is the candidates of some arrivals, and those of them whose signatures are worth checking.
+type screenedPart struct {
+	decoded, passed []candidate
+	panicked        error
+}
+
+// screenInParts decodes and screens the arrivals from the first on, side by side if they are many. Only publishing
+// needs their order. One goroutine would hold a busy gateway's stream to half of what the validator can take.
+func (g *Gate) screenInParts(ctx context.Context, arrivals []Arrival, first int, verdicts []error, v view) []screenedPart {
+	parts := make([]screenedPart, (len(arrivals)-first+heldAtOnce-1)/heldAtOnce)
+	screenPart := func(i int) {
+		from, p := first+i*heldAtOnce, &parts[i]
+		p.panicked = contain.Panics(func() error {
+			p.decoded = v.decode(arrivals[:min(from+heldAtOnce, len(arrivals))], from, verdicts)
+			p.passed = g.screen(ctx, slices.Clone(p.decoded), v)
+			return nil
+		})
+	}
+	var others sync.WaitGroup
+	for i := 1; i < len(parts); i++ {
+		others.Go(func() { screenPart(i) })
+	}
+	screenPart(0)
+	others.Wait()
+	for _, p := range parts {
+		if p.panicked != nil {
+			panic(p.panicked) // on the call's own goroutine, where it ends only the call
+		}
+	}
+	return parts
 }
 
 // decode makes candidates of the arrivals from the first on, and gives a verdict to those that make none.
