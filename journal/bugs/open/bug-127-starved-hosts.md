@@ -134,3 +134,24 @@ With today's clients it was 0.087% and 7.0%, and under 0.1% in the other phases.
 
 Of that phase's 35 stale fills, 18 had cancels with no receipt, 16 had cancels that were received and had no outcome, and one had a cancel in doubt. The lab's own clients were 2 s late at the median then, and up to 7 s.
 `TestAnOrderWakesOnlyItsOwnEarlyCancels` holds the table. The hosts with a tenth of a core were not run again.
+
+## With late quotes refused
+
+A quote that is over 1.5 s old is now refused if its validator's cores were full, or its gate behind, at any time since it was signed. Before, only a lane that was short of room refused it.
+`TestAQuoteThatHasWaitedInASocketDoesNotRest` was seen to fail without that. A trader whose clock is that slow cannot quote at such times. [The gate is also cheaper](../../decisions/ordering/the-lanes-lock.md).
+
+**Neither ends the bug, or is shown to lessen it.** Four validators shared two cores, and the lab had six others. They had 25 s of five times the peak at scale 0.15, and then 15 s of the peak, with seed 14. Both builds had the same lab, and ran in turn.
+
+| | Before, two runs | After, two runs |
+|---|---|---|
+| Accepted in the overload | 35%, 23% | 26%, 23% |
+| Stale fills in it | 0.07%, 2.7% | 0.8%, 2.8% |
+| In the next 10 s | 1.5%, 14% | 24%, 11% |
+| And in the 5 s after that | 1.8%, 17% | 16%, 9% |
+
+All four broke `trading`, and none had recovered by its end. Nearly every stale fill was of an order that had rested in time, and whose cancel had no receipt.
+
+The validators read about twice the envelopes that the workload sent. Once a socket is 2 s behind, each account with a taker moves every 2 s and sends its last 2 s again, and each cancel of a shed order goes to other validators at 2, 4, 8 and 16 s.
+To read and shed an envelope takes about 11 µs, and the profile is flat: decoding is a fifth, keeping cancels a sixth, and receipts an eighth. So the copies keep the sockets full.
+
+Two things are left to try, both in the clients. The SDKs double their patience after each lap of validators that do not answer, and the lab's clients do not. And a cancel of an order that every validator has refused could be sent twice, and then only when a block shows the order.

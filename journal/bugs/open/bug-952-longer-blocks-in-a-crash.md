@@ -23,4 +23,7 @@ So in this model no window passes both tests. One of the two limits must be give
 
 [A faster ledger](../../decisions/ledger/heavy-blocks.md) does not either, since the model sets the matcher's speed by the load. With a fixed cost of 250 ms, blocks of 0.7 s leave a third of the matcher idle and shed 29% of the load.
 
+**The test's model is out of date.** It has each match follow the vote before it, and the two now overlap. In [a model that has that](../../decisions/ordering/a-window-with-slack.md), a matcher that the load would keep 90% busy makes blocks of at most 0.62 s, and 5% is shed.
+But that model has no first release to compare with, and real blocks of a crash were up to 1.3 s apart with the matcher half idle. So the test was not replaced, and the bug stays open.
+
 **The expected failure.** `TestBlocksOfDearWorkAreAsShortAsInTheFirstRelease` has the old limits, and reads no clock. `TestDearWorkIsHeldToShortBlocks` keeps the present ones.

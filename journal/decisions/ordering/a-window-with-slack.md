@@ -36,7 +36,10 @@ A proposer cannot choose a smaller one anyway, since floors make it read what is
 | The speed is the work of the last four matches over their time, without the slowest. It is believed while they take 60 ms or more | `budget/matching.go` |
 | A liquidation's fill counts as 5 units of that work, and a cancel-only block does not count | `replica/busy.go` |
 | What the book could match beyond its load, at 70% of its time, counts six times more, until the window lasts 4 s | `budget/matching.go` |
+| A slow book's window is 4 s too, while over half of the power reports that it matches for under two thirds of its time | `budget/strain.go` |
 | A hiccup excuses only as much as leaves the whole backlog within 3 s of matching | `budget/hiccup.go` |
+
+The rule of the reports came of a later run, on hosts of which four were robbed of over a core. A robbed one's book matched 278,000 a second beside another's 1,100,000, and it shed its own traders while blocks carried everything. The model has one book, so that rule is **not in the table, and has not run on real hosts.**
 
 Each cell is 30 s of the model: the thousandths refused, and the longest wait in seconds.
 
@@ -59,11 +62,12 @@ Each cell is 30 s of the model: the thousandths refused, and the longest wait in
 - **The spare speed on top of the old share** gave a wait of 18 s in the last row. A wider window more often "had room", so every lost turn was excused.
 - **The fastest two or three of five to eight matches** ride out a longer wave, but learn late: the sixth row waited 10 to 14 s.
 - **A wide window until it first fills, and a narrow one after.** It was not built. It would have passed the tests of dear work only because those never fill the wide one.
-- **The median of the validators' strain,** in place of each one's own speed, would keep one robbed host from shedding its traders. But strain goes in steps of 19%, and late matchers report the greatest.
-- **A slip.** The speed was at first believed while the last second's work was a quarter of it. When a load ended, that set old work against the fixed cost of empty blocks, and closed the window for 3 s. A run of the lab showed it.
+- **The median of the validators' strain,** in place of each one's own speed, is too coarse: it goes in steps of 19%. So it only opens the window.
+- **A slip.** The speed was at first believed while the last second's work was a quarter of it. When a load ended, that set old work against the fixed cost of empty blocks, and closed the window for 3 s. A run of the lab showed it, and a run on 16 machines with that build shed 2,400 envelopes as its load began.
 - I had expected the window to be what shed five times the peak. It shed next to nothing there: [the gate did](the-lanes-lock.md).
 
 ## What is left
 
+The gain on real hosts is unproven. The one run with the first, third and last rules had other, robbed hosts, and 98.1% accepted in the falls.
 With full cores the window is still 1.9 s of what blocks carried, and opens to the book's figure as soon as they are not quite full.
 [Bug 952](../../bugs/open/bug-952-longer-blocks-in-a-crash.md) stays open. After an overload that loses a third of its turns, the model refuses a quarter to a half for 3 s more, while the backlog drains.

@@ -32,9 +32,24 @@ These ran on an EPYC with AVX-512, old and new in turn, three times each. Other 
 | Fewer waits, and the gate's own lookups outside the lock | `BenchmarkBusyGate` on 8 cores, at 40,000 a second beside one rival: µs under the lock for an envelope | 20.6, 15.4, 19.9 | 11.2, 13.3, 13.7 |
 | | Its wait, p50 / p99 in ms | 133 / 250, 44 / 154, 115 / 302 | 39 / 165, 72 / 234, 66 / 211 |
 | The lane's lock first | The same as it is now, at 24,000 a second beside two rivals | 85 / 210, 85 / 209, 76 / 208 | 39 / 116, 37 / 117, 36 / 99 |
+| A large lot is screened in parts, side by side | The same with one stream, offered 56,000 a second: its wait, p50 / p99 in ms | 1,003 / 1,883; 2,218 / 3,502; 673 / 1,230 | 438 / 1,703; 493 / 851; 213 / 529 |
 
 The benchmark's times include those in which the holder has no core. With the last change lots are smaller, so an envelope holds the lock longer: 12 to 14 µs against 7 to 9.
 The goroutine, the stall, the fetching for the book and gossip, and the filter were **not timed apart.**
+
+## On 16 machines
+
+Each row is one run, and the hosts differed. The builds also differ by much other work, so these show what refuses, and not what was gained.
+
+| Build | Accepted | A fill's p50, ms | Refused by the gate's backlog | By the window |
+|---|---|---|---|---|
+| 4310 and 4311 fixed | 98.4% | 1,124 | 267,000, at most of the validators | 136 |
+| All but the screening in parts | 96.6%, with the lab 6 s late at p99 | 865 | 168,000, most at the busiest | None |
+
+In the second, one stream of the busiest validator fell behind by 0.2 s in each second while cores were idle. That led to the screening in parts.
+
+**What is left.** A host that is short of processors still gets most batches twice. Its pulls for claims and for leads begin at the last verified batch, and so fetch again what waits in its inbox, from up to three peers.
+To begin beyond the inbox is a small change, but a liar could use it to put off a proposer's pull, and there was no time for the adversary.
 
 ## What was weighed
 
@@ -43,4 +58,4 @@ The goroutine, the stall, the fetching for the book and gossip, and the filter w
 - **No bound on the streams in line.** Thousands of connections could then keep a commit from the lock for seconds.
 - **To skip the screening of a lane that is idle** would save a wait. But replays would then cost a signature check.
 - **A summary in shards, with a lock each,** is the way to the limit. Every verdict reads the summary, so it is a redesign.
-- **Signatures** are a quarter of a validator's time here, at 5.6 µs each without AVX-512. [That work](floats-and-hints.md) left nothing cheap.
+- **Signatures** are a fifth of a validator's time here, without AVX-512. [That work](floats-and-hints.md) left nothing cheap.

@@ -10,4 +10,4 @@
 
 **Cost.** After such a stall a cancel can wait up to 0.3 s longer behind its sender's orders.
 
-**Test.** `TestOnlyALongStallOrARepeatedOneShedsOrders`. `TestACancelDoesNotWaitLongBehindItsSendersOrders` has its old limit.
+**Test.** `TestOnlyALongStallOrARepeatedOneShedsOrders` was seen to fail without the fix. `TestACancelDoesNotWaitLongBehindItsSendersOrders` has its old limit.

@@ -8,4 +8,4 @@
 
 **The fix.** The speed is work over time, and a book with speed to spare gets up to 4 s. [The decision](../../../decisions/ordering/a-window-with-slack.md) has the model and the cost.
 
-**Tests.** `TestACrashThatBlocksCanCarryIsNotShed`, `TestLostTurnsInAnOverloadDoNotBreedLongerWaits` and `TestTheWindowStaysOpenWhenTheLoadEnds` were each seen to fail without their rule. `TestTheBooksSpeedCountsLiquidationsAndNoCancelOnlyBlock` holds what is measured.
+**Tests.** `TestACrashThatBlocksCanCarryIsNotShed`, `TestLostTurnsInAnOverloadDoNotBreedLongerWaits`, `TestASlowBookShedsNothingWhileMostAreAtEase` and `TestTheWindowStaysOpenWhenTheLoadEnds` were each seen to fail without their rule. `TestTheBooksSpeedCountsLiquidationsAndNoCancelOnlyBlock` holds what is measured.
