@@ -125,17 +125,26 @@ func TestMachinesMakeOneRecordThroughALossOfPower(t *testing.T) {
 	}
 }
 
+// onAnotherFileSystem makes a folder that shares no device with dir, which may itself be in memory.
+func onAnotherFileSystem(t *testing.T, dir string) string {
+	for _, parent := range []string{"/dev/shm", "/var/tmp"} {
+		other, err := os.MkdirTemp(parent, "halyard-lab-")
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { os.RemoveAll(other) })
+		if signrecord.CheckSecondDevice(dir, other) == nil {
+			return other
+		}
+	}
+	t.Skip("this system has no second file system")
+	return ""
+}
+
 func TestAllMachinesResumeByThemselvesAfterLosingPower(t *testing.T) {
 	f := newFleet(t)
 	f.file = "testdata/blackout.toml"
-	disks, err := os.MkdirTemp("/dev/shm", "halyard-lab-")
-	if err != nil {
-		t.Skipf("this system has no second file system: %v", err)
-	}
-	defer os.RemoveAll(disks)
-	if err := signrecord.CheckSecondDevice(f.dir, disks); err != nil {
-		t.Skip(err)
-	}
+	disks := onAnotherFileSystem(t, f.dir)
 	var machines sync.WaitGroup
 	for i, name := range f.names {
 		machines.Go(func() {
