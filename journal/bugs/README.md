@@ -670,6 +670,7 @@
 - [Bug 4311: the verification of batches waited for the validator's traders](fixed/ordering/bug-4311-verification-waited-for-traders.md)
 - [Bug 4313: the window shed a crash that blocks were carrying](fixed/ordering/bug-4313-a-crash-that-fitted-was-shed.md)
 - [Bug 4314: a busy validator's gate served one stream in each turn of the lane's lock](fixed/ordering/bug-4314-one-stream-a-turn.md)
+- [Bug 4315: a few liars that were probed in a row made answers count as slow](fixed/ordering/bug-4315-liars-probed-in-a-row.md)
 - [Bug 4340: after a restart of all, every cancel from the outage was urgent](fixed/ordering/bug-4340-every-cancel-from-an-outage-was-urgent.md)
 - [Bug 4363: a book that replayed kept its last blocks decoded for admission](fixed/ordering/bug-4363-news-for-admission-counted-in-blocks.md)
 

@@ -45,19 +45,31 @@ func (p *prober) latency() unit.Time {
 
 // noteOverdue finds the latency that the open probes will show at the least, once they are answered. The samples alone
 // would tell of a full link only when it had carried those answers. A silent peer's probe says nothing of the link.
-func (p *prober) noteOverdue(now unit.Time, isAudible func(unit.Validator) bool) {
-	var waits []unit.Time
+//
+// A few liars that never answer may be drawn many times in a row. So the probes must have gone to as many peers, or to an honest one.
+func (p *prober) noteOverdue(now unit.Time, seats genesis.Validators, isAudible func(unit.Validator) bool) {
+	const outvoting = latencySamples - latencySamples/3 + 1
+	var waiting []probe // newest first
 	for back, answered := 1, 0; back <= min(p.sent, openProbes) && answered < latencySamples/3; back++ {
 		i := (p.sent - back) % openProbes
 		if p.open[i].sent == 0 {
 			answered++
 		} else if p.mayBeLost[i] = p.mayBeLost[i] || !isAudible(p.open[i].peer); !p.mayBeLost[i] {
-			waits = append(waits, now-p.open[i].sent)
+			waiting = append(waiting, p.open[i])
 		}
 	}
 	p.overdue = 0
-	if outvoting := latencySamples - latencySamples/3 + 1; len(waits) >= outvoting {
-		p.overdue = min(waits[len(waits)-outvoting], maxLatency)
+	var peers []unit.Validator
+	var power int64
+	for i, open := range slices.Backward(waiting) {
+		if !slices.Contains(peers, open.peer) {
+			peers, power = append(peers, open.peer), power+seats.PowerOf(open.peer)
+		}
+		areManyPeers := len(peers) >= outvoting || power >= seats.OneHonest()
+		if len(waiting)-i >= outvoting && areManyPeers {
+			p.overdue = min(now-open.sent, maxLatency)
+			return
+		}
 	}
 }
 
@@ -84,7 +96,7 @@ func (g *puller) probe(tick int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p, next := &g.repair.prober, probe{drawPeer(seats, g.cfg.Self), g.now()}
-	p.noteOverdue(next.sent, func(v unit.Validator) bool {
+	p.noteOverdue(next.sent, seats, func(v unit.Validator) bool {
 		return max(time.Since(g.cfg.Orders.LastHeard(int(v))), time.Since(g.cfg.Control.LastHeard(int(v)))) < silentAfter
 	})
 	p.open[p.sent%openProbes], p.mayBeLost[p.sent%openProbes] = next, false

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/halyard-exchange/halyard/internal/core/lane"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/testkit/bubble"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -17,12 +18,24 @@ func TestProbesThatAreStillOpenShowAFullLinkUnlessTheirPeersWereSilent(t *testin
 		var p prober
 		for i := range 20 {
 			now := unit.Time(i+1) * every
-			p.noteOverdue(now, func(unit.Validator) bool { return i != silentAt })
-			p.open[i] = probe{1, now}
+			p.noteOverdue(now, testkit.Genesis(10, 1).Validators, func(unit.Validator) bool { return i != silentAt })
+			p.open[i] = probe{unit.Validator(1 + i%4), now}
 			p.sent++
 		}
 		require.Equal(t, silentAt < 0, p.latency() >= fullAnswers)
 	}
+}
+
+// Bug 4315.
+func TestAFewLiarsThatAreProbedInARowShowNoFullLink(t *testing.T) {
+	var p prober
+	for i := range 20 {
+		now := unit.Time(i+1) * 200 * unit.Millisecond
+		p.noteOverdue(now, testkit.Genesis(10, 1).Validators, func(unit.Validator) bool { return true })
+		p.open[i] = probe{unit.Validator(7 + i%3), now}
+		p.sent++
+	}
+	require.Zero(t, p.latency())
 }
 
 // A cut names the twentieth batch of a lane, whose origin has pushed the first two.
