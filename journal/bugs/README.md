@@ -178,6 +178,7 @@
 - [Bug 4273: Behind a proxy, two slow readers stopped everybody's ordinary answers](fixed/api/bug-4273-two-slow-readers-behind-a-proxy.md)
 - [Bug 4312: a node that stalled for a moment shed the orders that had come meanwhile](fixed/api/bug-4312-a-stall-shed-orders.md)
 - [Bug 4371: an observer called orders shed that then rested](fixed/api/bug-4371-shed-though-it-still-waits.md)
+- [Bug 4373: a validator called orders shed that it was only holding back](fixed/api/bug-4373-shed-while-held-back.md)
 
 ## fixed/bridge
 

@@ -68,7 +68,7 @@ func (a Assurance) Qualify(ctx context.Context, verdict error) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, a.until)
 	defer cancel()
-	return a.qualifyByFate(a.from.awaitEntry(ctx, a.envelope), verdict)
+	return cmp.Or(a.from.awaitEntry(ctx, a.envelope), verdict)
 }
 
 func (a *Assurance) lacksStanding() bool { return a.awaitsStanding && !a.hasStanding }
@@ -114,14 +114,10 @@ func (a Assurance) qualifyForObserver(verdict error) error {
 	if a.fate == error(admission.ErrWaiting) {
 		return a.fate
 	}
-	return a.qualifyByFate(a.fate, verdict)
-}
-
-func (a Assurance) qualifyByFate(fate, verdict error) error {
-	if fate != nil && a.awaitsStanding {
+	if a.fate != nil && a.awaitsStanding { // This tells it that the cancels are held. It gives no trader an upstream's refusal.
 		return admission.ErrPlacementsShed
 	}
-	return cmp.Or(fate, verdict)
+	return cmp.Or(a.fate, verdict)
 }
 
 // awaitEntry returns an envelope's fate once it no longer waits for the lane, or ctx has ended.

@@ -218,3 +218,33 @@ func TestALotThatIsScreenedInPartsKeepsItsOrderAndItsPanics(t *testing.T) {
 	err := contain.Panics(func() error { return errors.New(admit(trusted(t), g, raws...)) })
 	equal(t, "the caller has the panic", errors.Is(err, contain.ErrPanicked), true)
 }
+
+// A holdingLane has assured every cancel, and the orders beside them have some fate.
+type holdingLane struct {
+	*lockingValidator
+	fate error
+}
+
+func (v holdingLane) Lane() HeldLane   { return v }
+func (v holdingLane) LaneIsLate() bool { return false }
+
+func (v holdingLane) Publish(*envelope.Envelope) error { return nil }
+
+func (v holdingLane) Standing(unit.Fingerprint) (admission.Standing, <-chan struct{}) {
+	return admission.Assured, nil
+}
+
+func (v holdingLane) Fate(unit.Fingerprint) (<-chan struct{}, error) { return nil, v.fate }
+
+// Bug 4373.
+func TestOrdersBesideAnAssuredCancelAreCalledShedOnlyOnceTheyAreDropped(t *testing.T) {
+	for fate, want := range map[error]string{
+		admission.ErrWaiting: "unknown_outcome", admission.ErrHeldBack: "unknown_outcome", admission.ErrPlacementsShed: "placements_shed",
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			v := holdingLane{&lockingValidator{queuedValidator: newQueuedValidator()}, fate}
+			mixed := testkit.Sign(testkit.Key("ana"), unit.ID(clock()), buy, cancelOf(7))
+			equal(t, fate.Error(), receipts(t, New(v), mixed.Raw), want)
+		})
+	}
+}
