@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -141,6 +142,31 @@ func TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks(t *testi
 			chain.commit(contents{ahead: time.Minute, statements: among(payment.opening(block.Outcome{Status: block.Done}))})
 			expect(t, payment.Wait, ending{height: 5, status: block.Done})
 		})
+	}
+}
+
+// The only node that is up has pruned the block that the session waits for, though that is not old.
+func TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksRecentBlocks(t *testing.T) {
+	if knownbug.Open(t, 4374, "has no outcome") {
+		return
+	}
+	chain := ordinaryChain()
+	down := func(context.Context, *showing) error { return errors.New("down") }
+	healthy := pruned(chain, 4)
+	c := connectTo(t, patient, healthy, &validator{chain: chain, tamper: down}, &validator{chain: chain, tamper: down})
+	if err := c.Connect(deadline(t)); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		chain.commit(contents{})
+	}
+	payment := send(t, c, Transfer(low, 1))
+	chain.commit(contents{statements: among(payment.opening(block.Outcome{Status: block.Done}))})
+	for ctx := deadline(t); healthy.sessions.Load() <= 2*roundsBeforeLost && !payment.final.given() && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	if !payment.final.given() {
+		t.Error("a payment that was sent after the pruned blocks has no outcome")
 	}
 }
 

@@ -35,6 +35,7 @@
 - [Bug 3960: a counting wallet's nonce says that its request is older than it is](open/bug-3960-a-counters-nonce-says-it-is-old.md)
 - [Bug 4143: a rollback to a backup from before protocol 4 begins no timeline](open/bug-4143-a-rollback-to-protocol-3-is-silent.md)
 - [Bug 4231: a second mark vouches for a snapshot after an older one has run](open/bug-4231-a-mark-outlives-an-older-snapshot.md)
+- [Bug 4374: with one healthy endpoint that prunes early, tickets wait for up to 50 minutes](open/bug-4374-one-endpoint-that-prunes-early.md)
 
 ## fixed/api
 

@@ -21,3 +21,5 @@ Two smaller ways were weighed. The refund account's equity should equal the cont
 ## Tests
 
 `TestARefundThatWasLeftOutIsFoundThoughNoHistoryHasIt`, `TestTheLedgerListsWhatItCreditsToTheRefundAccount` and `TestAClientProvesTheRefundsPastALiar`.
+
+As an expected failure, the first looked once, after two rounds of the program's steps. It now waits for the lock as its neighbours do, since the guard needs the same answer at four blocks, and the lock must then be mined.

@@ -12,4 +12,4 @@
 
 **Cost.** If all other endpoints are down for 50 minutes, one liar can turn older outcomes into `no_outcome`, though a node may keep them for longer. If the one healthy node keeps them for less, tickets wait until the missed blocks are that old.
 
-**Tests.** `TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks`, and its twin in `follow.test.ts`. The expected failure dated the pruned blocks in the present, and the test now dates them an hour ago, as the bug did. So it does not cover a short `keep_outcomes`.
+**Tests.** `TestNewTicketsEndThoughOnlyOneEndpointOfThreeIsUpAndLacksOldBlocks`, and its twin in `follow.test.ts`. The first dates the pruned blocks an hour ago, as the bug did. The expected failure dated them in the present, and it still fails: that is [bug 4374](../../open/bug-4374-one-endpoint-that-prunes-early.md).
