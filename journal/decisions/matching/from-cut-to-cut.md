@@ -62,7 +62,7 @@ Between the same two runs the match's leg went from 261 ms to 138, but the hosts
 
 ## What lost
 
-- **Trimming the forced phases** ([the patch](from-cut-to-cut-forced-trims.patch)). It takes up eight counterparties at once, and prefetches the pools that are due. Over 66 blocks, 187 ms became 178 and 286 became 272, which is within the noise.
+- **Trimming the forced phases** ([the patch](from-cut-to-cut-forced-trims.patch), which applies to a44c7d9a). It takes up eight counterparties at once, and prefetches the pools that are due. Over 66 blocks, 187 ms became 178 and 286 became 272, which is within the noise.
 - These were judged on paper, and not built:
   - Hints to the shadow ledger about liquidations. It lags by only 1 ms.
   - Saving outcomes while the ledger is sealed, or off the proposer's path. The whole save is 11 to 16 ms.
