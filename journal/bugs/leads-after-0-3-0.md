@@ -145,3 +145,18 @@ Also passed (most of lab/crossing just before the first landing, the long ones a
 - A trailing book's fetching of statements takes half of a tight link (seen in limits/04).
 - The first 2 s of a burst still pull about 5 MB twice: bound the socket's unsent bytes, or skip what is in flight.
 - After the gossip change only these ran: the gossip package (but for TestALiarsOrdersDoNotFillMemory...), limits/04 and 05, and 10 adversary seeds (halts, starved, siege, default). It landed at 18:44, AFTER the 18:40 CI snapshot. The slow tests of internal/node have not run on it. No test ran with -race.
+
+## From the work on speed, and its three tests
+
+- An attestation made by hand names no epoch, so it can still be sent again after a rollback, as in bug 4282. Nobody replayed an old attestation on real programs, or ran the bridge through many slow blocks.
+- A new client looks at its other nodes once, and for 1 s. A distant one may still believe a given-up block. By reading.
+- With over a third of the power's clocks stepped 14 s ahead, nothing filled for 15, 15 and 21 s. Seen on a busy machine, with no control.
+- `waitedInSocket` refuses the quotes of a maker that signs slowly, while the cores are full. By reading.
+- `isFromTheHalt` keeps a cancel even if the shelf is full, and it is then refused (P50). By reading.
+- `faults-in-brief.toml` on four validators once had no block for 17 s, and a restarted one was silent for 50. The machine was overloaded and its disk nearly full. It passed on quiet cores.
+- `TestAStateThatCanNoLongerBeShownEndsTheSocket` failed once with "history is closed or being rebuilt", and passed 150 times afterwards.
+- A lying validator that fails its clients only beside slow blocks gets them back after each calm. By reading.
+- In every run of `crash-with-liars.toml`, old and new, 0.2% of messages count as not accepted for the rest of the run after the crash, with no refusal for load.
+- Lighter tests: the lab's clients, the restless ones too, now send a cancel again later, and send no copies while the lab is late. Its liars that withhold votes show up for turns in which they have another lie to tell. The test of bug 3928 waits up to five minutes for the lock.
+- The arguments that bugs 3906, 3911, 3924, 3960 and 4143 have no fix have had no second reader.
+- Not tried: unsynced writes lost around a block of over 256 KiB, a kill while a fetched book is made, protocol 3's donors, Hyperliquid's history while its index is put off, and changes of seats under the new rota.

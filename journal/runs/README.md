@@ -65,7 +65,7 @@
 - [An independent audit of the promises](reviews/fault-audit.md)
 - [A review of passing over, and of changes to fault tests](reviews/fault-test-review.md)
 - [The first check of protocol 4](reviews/first-check-of-protocol-4.md)
-- [The first two waves of tests after 0.3.0](reviews/first-waves-after-0-3-0.md)
+- [The first waves of tests after 0.3.0](reviews/first-waves-after-0-3-0.md)
 - [A second reading of the floats, the engine's timelines and the wait for a reset](reviews/floats-timelines-and-the-wait-for-a-reset.md)
 - [A fourth review of the rules of money](reviews/fourth-money-review.md)
 - [The last check of vaults, builders and pay](reviews/last-check-of-vaults-and-pay.md)
