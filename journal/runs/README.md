@@ -98,3 +98,14 @@
 - [Where the time went in 0.3.0: sixty](results/0.3.0/sixty-time.md)
 - [Where the time went in 0.3.0: stalling-liars-again](results/0.3.0/stalling-liars-again-time.md)
 - [Where the time went in 0.3.0: stalling-liars](results/0.3.0/stalling-liars-time.md)
+
+## results/trouble
+
+- [Where the time went](results/trouble/01-crash-time.md)
+- [Where the time went](results/trouble/15-crash-time.md)
+- [Where the time went](results/trouble/16-five-time.md)
+- [Where the time went](results/trouble/17-crash-time.md)
+- [Where the time went](results/trouble/18-five-time.md)
+- [Where the time went](results/trouble/23-peak-time.md)
+- [Where the time went](results/trouble/25-liars-time.md)
+- [Where the time went](results/trouble/26-liars-time.md)
