@@ -159,4 +159,6 @@ Also passed (most of lab/crossing just before the first landing, the long ones a
 - In every run of `crash-with-liars.toml`, old and new, 0.2% of messages count as not accepted for the rest of the run after the crash, with no refusal for load.
 - Lighter tests: the lab's clients, the restless ones too, now send a cancel again later, and send no copies while the lab is late. Its liars that withhold votes show up for turns in which they have another lie to tell. The test of bug 3928 waits up to five minutes for the lock.
 - The arguments that bugs 3906, 3911, 3924, 3960 and 4143 have no fix have had no second reader.
+- Beside stalling liars on uneven hosts the new build's p99 was worse than 0.3.0's. [The runs](../runs/measurements/trouble-on-separate-machines.md#what-stands-in-the-way) name a suspect.
+- The adversary did not catch undone fixes 3, 6 and 7 in 70 to 140 seeds, and needed far more seeds than before for 1 and 4.
 - Not tried: unsynced writes lost around a block of over 256 KiB, a kill while a fetched book is made, protocol 3's donors, Hyperliquid's history while its index is put off, and changes of seats under the new rota.

@@ -40,7 +40,7 @@ collections rarer, and [slow hosts began to rest](the-calm-tail.md). The middle 
 | 19 down | 1,605 / 2,554 | 1,553 / 2,744 | 833 / 1,802 | 904 / 1,386 |
 | And 20 lag | 2,436 / 4,981 | 2,684 / never | 1,766 / 3,381 | 1,128 / 1,603 |
 
-[The performance page](../../../docs/performance.md#against-the-targets) has the whole workloads. `down-and-lagging` and `faults-at-peak` ran on a tracing build that lacked the hold of 10 s, and the other two on a plain one that had it.
+[The performance page](../../../docs/performance.md#other-workloads-on-030) has the whole workloads. `down-and-lagging` and `faults-at-peak` ran on a tracing build that lacked the hold of 10 s, and the other two on a plain one that had it.
 
 **`stalling-liars` is now easier than its name.** Its liars never vote, so after a second they are mute and get no chance to stall. Liars that vote still waste a turn each. In `faults-at-peak` they do, and the longest gap was 1.2 s.
 Four of them in a row, which the lots give in about one first lap of eight by our estimate, could still take over 5 s.

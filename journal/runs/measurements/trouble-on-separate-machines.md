@@ -21,7 +21,7 @@ Under 0.04% of fills were stale in every phase of the new runs. After the power 
 Every run of the crash, old or new, accepts only 99.8% in its last two phases, with no refusal for load. That was not traced.
 
 **Part of the gain in the crash is the lab's.** Its liars ran without a validator's tuning of memory, in every phase, until [bug 4361](../../bugs/fixed/testing/bug-4361-liars-ran-untuned.md) was fixed. Each build ran with its own lab.
-**Hosts differ by more than many gains:** old gave 1,016 / 3,264 at five times the peak on one set, and 792 / 1,492 on another. So at that load only the gain in memory is shown.
+**Hosts differ by more than many gains:** old gave 1,016 / 3,264 at five times the peak on one set, and 792 / 1,492 on another. So at that load only the gain in memory is shown. [One machine](a-crash-old-against-new.md) has another comparison of the crash.
 
 ## Where the time goes
 
@@ -58,7 +58,7 @@ Each change's own gain is in its decision: [the block's path](../../decisions/co
 2. **After a power cut, the pause.** The first cut comes after 10 to 12 s, of which reading the book takes 5 and replaying 3. The pause then runs its full 10 s, since some slow host always reports a backlog of cancels.
 3. **After a long absence, the replay,** at 11 blocks a second against the chain's 3.85. By arithmetic it needs 19 s at best, and a fetch needs a proof of a recent book, which does not exist.
 4. **In the crash with liars, one height:** 97% of run 15's slowest orders were sent in the second of the gap in prices, whose block lost a round and took 1.2 s to match.
-5. **At five times the peak, the restart and the busiest lanes.** Of run 16's slowest orders 39% lost most on their way into a lane.
+5. **At five times the peak, the restart and the busiest lanes.** Of run 16's slowest orders 39% lost most on their way into a lane. In run 20 one book that no fault touched fell behind.
 
 ## Every run
 
