@@ -74,7 +74,7 @@ The runs of a row shared their hosts, but for the comebacks, which had 13 of the
 | [12](../results/trouble/12-power.txt), [13](../results/trouble/13-comebacks.txt), [14](../results/trouble/14-liars.txt) | 2577aa7d | First fills after 19 and 25 s. Stalling liars, for 70 s: 878 / 2,194 | 12 was not checked: one host was 30 times too slow to catch up, and the cuts came 5 s early. None in the others |
 | [15](../results/trouble/15-crash.txt), [16](../results/trouble/16-five.txt), [17](../results/trouble/17-crash.txt), [18](../results/trouble/18-five.txt), [19](../results/trouble/19-crash.txt), [20](../results/trouble/20-five.txt) | New twice, old twice, new twice | Above | None; one lie was never told in 17 |
 | [21](../results/trouble/21-power.txt), [22](../results/trouble/22-liars.txt), [23](../results/trouble/23-peak.txt), [24](../results/trouble/24-peak.txt) | New thrice, then old | Above | None |
-| [25](../results/trouble/25-liars.txt), [26](../results/trouble/26-liars.txt) | New, then old | Above | None |
+| [25](../results/trouble/25-liars.txt), [26](../results/trouble/26-liars.txt) | New, then old | Above | None in 25. **`recovers` broke once in 26** |
 
 Five robbed or slow hosts were left out before run 1, validators 13 and 33 were replaced before run 21, and validators 7, 13, 17, 18, 26, 30 and 49 before run 25. Validator 15 was replaced before run 14. The other runs kept the hosts that they got.
 A run of `comebacks-at-peak.toml` on the new build is void, since run 21's power cut also took one of its hosts. All of this cost about 605 core-hours.

@@ -76,7 +76,7 @@ The first 90% to commit a block took a mean of 785 from its cut: 44% computing, 
 | on disk: before the prevote | 2.3 | 0% | 1.9 | 2.3 |
 | waiting: for others to prevote | 31 | 4% | 1.1 | 11 |
 | sending: prevotes | 58 | 7% | 1.1 | 57 |
-| computing: prevotes, and their queues | 168 | 21% | 1.3 | 163 |
+| computing: prevotes, and their queues | 168 | 21% | 1.3 | 162 |
 | on disk: before the precommit | 3.5 | 0% | 1.8 | 3.2 |
 | waiting: for others to precommit | 47 | 6% | 1.3 | 52 |
 | sending: precommits | 51 | 6% | 1.4 | 56 |
@@ -114,7 +114,7 @@ The last tenth to commit a block were late for: its own computing (27%), distanc
 | 18 | us-west | 37% | 67 | a robbed host (100%) | waiting: for the others' word, its floors, or the engine's queue (26%) | 169 | 1.70 | 1.29 | 0.08 |
 | 38 | tokyo | 36% | 49 | a robbed host (83%) | computing: precommits, and their queues (41%) | 98 | 1.33 | 0.90 | 0.17 |
 | 25 | europe | 33% | 53 | a slower host (64%) | computing: the match (28%) | 110 | 1.90 | 0.08 | 0.26 |
-| 34 | europe | 28% | 57 | its own computing (48%) | computing: precommits, and their queues (33%) | 60 | 1.63 | 0.09 | 0.16 |
+| 35 | europe | 28% | 50 | distance (38%) | computing: precommits, and their queues (33%) | 76 | 1.32 | 0.12 | 0.22 |
 
 ### The slowest blocks
 
