@@ -934,3 +934,4 @@
 - [Bug 4333: the lab could not collect a block of over 65,536 fills](fixed/testing/bug-4333-the-lab-could-not-collect-a-large-block.md)
 - [Bug 4361: the lab's liars were slow even while they were honest](fixed/testing/bug-4361-liars-ran-untuned.md)
 - [Bug 4390: the patch that undoes the rule of one encoding undid only part of it](fixed/testing/bug-4390-half-of-a-fix-undone.md)
+- [Bug 4400: a test of mending counted blocks while the index rested](fixed/testing/bug-4400-a-test-of-mending-counted-blocks-while-the-index-rested.md)

@@ -146,10 +146,8 @@ func TestTheFillsOfAJumpAreIndexedWhenTheyCome(t *testing.T) {
 			trades, gaps = all(t, v.follow().Trades, 1, Page{Limit: MaxLimit})
 			honest(t, "trades", trades, gaps, c.trades(1))
 		}
-		for i := 0; len(gaps) > 0 && i < 50; i++ { // each new block mends a minute
-			c.grow(1)
-			_, gaps = all(t, v.follow().Trades, 1, Page{})
-		}
+		v.awaitMended() // No count of blocks will do: after a slow step, mending rests by the clock.
+		v.wholeMarket(Page{})
 		v.boot(forever)
 		v.wholeMarket(Page{Limit: 13})
 		v.lacksOrders(Missed)
