@@ -333,6 +333,7 @@
 - [Bug 4287: in a halt, a shrink that named the wrong market took effect](fixed/clients/bug-4287-a-shrink-in-a-halt-names-the-wrong-market.md)
 - [Bug 4330: after any stall, clients stayed at far validators](fixed/clients/bug-4330-clients-never-went-back.md)
 - [Bug 4372: a new client's first look left out the node that it had asked](fixed/clients/bug-4372-the-first-look-skipped-its-source.md)
+- [Bug 4401: a swallowed order went stale in a test](fixed/clients/bug-4401-a-swallowed-order-went-stale-in-a-test.md)
 
 ## fixed/consensus
 

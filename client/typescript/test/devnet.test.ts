@@ -80,6 +80,16 @@ async function eventually<T>(ask: () => Promise<T>, wanted: (answer: T) => boole
   }
 }
 
+/** Whether two cuts in a row, from a height on, were over 2 s apart within the 5 s for which an order is offered. */
+async function haltedWhileFresh(client: Client, from: number, signed: number): Promise<boolean> {
+  for (let height = from, last = 0; last < signed + 5_000_000; height++) {
+    const cut = (await client.block(height)).header?.time ?? last;
+    if (last > 0 && cut > signed && cut - last > 2_000_000) return true;
+    last = cut;
+  }
+  return false;
+}
+
 /** Has the first validator answer each request, in a call or a session, without passing it on. */
 function answering(receipt: { received?: boolean; refusal?: { code: string } }): Partial<Config> {
   const liar = net.endpoints[0]!;
@@ -361,8 +371,17 @@ describe("on a devnet of four validators", { concurrency: 4, timeout: 180_000 },
   });
 
   test("an order that a validator swallows goes to another", async (t) => {
-    const client = connect(t, { ...answering({ received: true }) });
-    assert.equal((await client.do(await lowBid(client))).status, "resting");
+    const key = keys.pop()!;
+    const swallowed = async () => {
+      const client = connect(t, { key, ...answering({ received: true }) });
+      return client.do(await lowBid(client));
+    };
+    const witness = connect(t, { key: undefined });
+    const { height } = await witness.head();
+    let result = await swallowed();
+    // Neither clients nor validators carry an order that a halt has held up. So only a proved halt earns a second order.
+    if (result.reason === "nonce_too_old" && (await haltedWhileFresh(witness, height, result.id))) result = await swallowed();
+    assert.deepEqual([result.status, result.reason], ["resting", ""]);
   });
 
   test("a cancel that a validator swallows goes to another", async (t) => {

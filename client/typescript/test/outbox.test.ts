@@ -67,6 +67,13 @@ test("a validator is blamed for a cancel with no outcome only once a block has l
   assert.equal(r.outbox.wasLeftOut(parcel), true);
 });
 
+test("a swallowed order goes to another validator with the first block that is cut after the patience", () => {
+  const r = new Rehearsal();
+  r.send(order);
+  const offersBySecond = Array.from({ length: 5 }, () => r.runWithBlocks(1, receiving).map(({ to }) => to));
+  assert.deepEqual(offersBySecond, [[0], [], [], [1], []]);
+});
+
 test("a swallowed order goes to another validator, though blocks come late", () => {
   const r = new Rehearsal();
   r.send(order);
