@@ -151,7 +151,7 @@ Also passed (most of lab/crossing just before the first landing, the long ones a
 - An attestation made by hand names no epoch, so it can still be sent again after a rollback, as in bug 4282. Nobody replayed an old attestation on real programs, or ran the bridge through many slow blocks.
 - A new client looks at its other nodes once, and for 1 s. A distant one may still believe a given-up block. By reading.
 - With over a third of the power's clocks stepped 14 s ahead, nothing filled for 15, 15 and 21 s. Seen on a busy machine, with no control.
-- `waitedInSocket` refuses the quotes of a maker that signs slowly, while the cores are full. By reading.
+- `TestEveryFounderIsReplacedWhileTradingGoesOn` once had 1,548 fills of 1,550 received pairs, on a full machine.
 - `isFromTheHalt` keeps a cancel even if the shelf is full, and it is then refused (P50). By reading.
 - `faults-in-brief.toml` on four validators once had no block for 17 s, and a restarted one was silent for 50. The machine was overloaded and its disk nearly full. It passed on quiet cores.
 - `TestAStateThatCanNoLongerBeShownEndsTheSocket` failed once with "history is closed or being rebuilt", and passed 150 times afterwards.

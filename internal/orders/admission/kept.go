@@ -37,9 +37,6 @@ func (s *shelf) remove(w waiting) { *s.countFor(w) -= len(w.Raw) }
 // for now. It then returns what Offer would have. Otherwise it does nothing.
 // With isBacklog the validator has no time for the envelope, unless it ends an open order.
 func (q *Queue) Keep(e *envelope.Envelope, isBacklog bool, now unit.Time) (kept bool, verdict error) {
-	if isBacklog {
-		q.trouble.slowUntil = now
-	}
 	w := waiting{Envelope: e, since: now, unchecked: true, isBacklog: isBacklog}
 	way, verdict := q.route(w, now)
 	if way != early || endsAccountsOrders(e) {

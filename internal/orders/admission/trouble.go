@@ -56,8 +56,6 @@ const (
 type trouble struct {
 	// until is the last moment at which the chain was halted, or the lane was stalled or overloaded.
 	until unit.Time
-	// slowUntil is the last moment at which the validator had no processor time to spare, or its gate was behind.
-	slowUntil unit.Time
 	// cancelOnlyUntil is the last moment at which blocks were cancel-only, or the lane held orders back.
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
@@ -176,9 +174,6 @@ func (q *Queue) noteTrouble(now unit.Time) {
 	if q.gapIsAHalt(now) || q.Overloaded() || q.stalled(now) {
 		q.trouble.until = now
 	}
-	if q.terms.CoresAreFull {
-		q.trouble.slowUntil = now
-	}
 	if q.terms.CancelOnly || q.awaitsSilentValidators() {
 		q.trouble.cancelOnlyUntil = now
 	}
@@ -194,16 +189,10 @@ func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
 	signed := w.SignedAt()
 	fromTrouble := signed <= t.until && now-signed > maxTroubleAge
 	fromCancelOnly := signed <= max(t.cancelOnlyUntil, t.firstTick) && now-signed > maxCancelOnlyAge
-	if fromTrouble || fromCancelOnly || now-w.since > MaxPlacementWait {
-		return PlacesOrders(w.Envelope)
+	if !fromTrouble && !fromCancelOnly && now-w.since <= MaxPlacementWait {
+		return false
 	}
-	// The lane has room, but the validator is slow to read. A quote's cancel would be as late, and a prompt taker would pass it.
-	waitedInSocket := signed <= t.slowUntil && now-signed > lateCancelAge
-	return waitedInSocket && slices.ContainsFunc(w.Actions, isQuote)
-}
-
-func isQuote(a envelope.Action) bool {
-	return a.Kind == envelope.Place && a.Order.TimeInForce.Rests() && a.Order.Trigger == envelope.NoTrigger && !a.Order.ReduceOnly
+	return PlacesOrders(w.Envelope)
 }
 
 func (q *Queue) noteDeafness(now unit.Time) {

@@ -137,8 +137,8 @@ Of that phase's 35 stale fills, 18 had cancels with no receipt, 16 had cancels t
 
 ## With late quotes refused
 
-A quote that is over 1.5 s old is now refused if its validator's cores were full, or its gate behind, at any time since it was signed. Before, only a lane that was short of room refused it.
-`TestAQuoteThatHasWaitedInASocketDoesNotRest` was seen to fail without that. A trader whose clock is that slow cannot quote at such times. [The gate is also cheaper](../../decisions/ordering/the-lanes-lock.md).
+For a while, a quote that was over 1.5 s old was refused if its validator's cores were full, or its gate behind, at any time since it was signed. Before, only a lane that was short of room refused it.
+**That was undone, and is [a patch](refuse-late-quotes.patch).** A client sends an order to a second validator after 2 s, so on a full machine the rule refused every quote that failed over. Two tests of failover then lost an order in two runs of CI. That cause is by reading, and no gain had been shown. [The gate is also cheaper](../../decisions/ordering/the-lanes-lock.md).
 
 **Neither ends the bug, or is shown to lessen it.** Four validators shared two cores, and the lab had six others. They had 25 s of five times the peak at scale 0.15, and then 15 s of the peak, with seed 14. Both builds had the same lab, and ran in turn.
 

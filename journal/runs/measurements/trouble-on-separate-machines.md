@@ -3,7 +3,7 @@
 These runs use the method of [Where the time goes](where-the-time-goes.md): five regions, capped disks and default settings, with liars resting as in a real network. [The questions](#the-questions) were written first.
 
 **Answer. A crash in prices no longer collapses, and trouble leaves little behind. Stalling liars and a long absence cost as much as they did.** No checked run had a wrong or lost fill.
-Times are a fill's p50 / p99 in ms, and a share is what was accepted. *Old* is 76b2f28f and *new* is 89cbd149, in turn on the same hosts unless marked †.
+Times are a fill's p50 / p99 in ms, and a share is what was accepted. *Old* is 76b2f28f and *new* is 89cbd149, in turn on the same hosts unless marked †. New still had [a rule against late quotes](../../bugs/open/bug-127-starved-hosts.md#with-late-quotes-refused), which was undone afterwards.
 
 | | Target | Old | New | Verdict |
 |---|---|---|---|---|

@@ -14,3 +14,5 @@ Twelve such orders were sent 0.2 s apart, and then all validators were paused. W
 
 **Tests.** That one, and a new one in `outbox.test.ts`, which pins the block that causes the resend.
 With the validators paused for 5 s, the first order was dropped as in CI, and the test passed. With no pause and a client that does not resend, it failed, with no second order.
+
+**A likelier cause** came to light in the next run of CI: [a rule that refused late quotes](../../open/bug-127-starved-hosts.md#with-late-quotes-refused) on full cores, which has been undone.
