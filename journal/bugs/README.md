@@ -390,6 +390,7 @@
 - [Bug 4323: careful cuts went on for minutes or hours with no cause](fixed/consensus/bug-4323-careful-cuts-with-no-cause.md)
 - [Bug 4324: in a crash, hosts that were about to fail a turn found no place to rest](fixed/consensus/bug-4324-slow-turns-crowd-out-slow-hosts.md)
 - [Bug 4325: a proposer with two turns in a row got no time for its second match](fixed/consensus/bug-4325-no-time-for-a-second-height.md)
+- [Bug 4402: two tests of the engine failed on a full machine](fixed/consensus/bug-4402-two-engine-tests-on-a-full-machine.md)
 
 ## fixed/ledger
 

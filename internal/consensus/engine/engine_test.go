@@ -46,6 +46,7 @@ func TestEveryBlockComesWithItsProof(t *testing.T) {
 			for height := 1; height <= 5; height++ {
 				applied, _ := w.apps[0].block(height)
 				signedHeader(t, w.configs[0], applied)
+				applied.MissedVote = false // It tells of this validator's pace, and is not stored.
 				if stored, err := w.engines[0].Block(uint64(height)); err != nil || !reflect.DeepEqual(stored, applied) {
 					t.Errorf("Block(%d) = %+v, %v; want %+v", height, stored, err, applied)
 				}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"crypto/ed25519"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -268,7 +269,10 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 		e.Stop()
 	}
 	decided := w.engines[keeper].signer.recorded().Lock.BlockID.Hash
-	for _, hash := range precommits {
+	mu.Lock() // A connection may outlive its engine.
+	heard := maps.Clone(precommits)
+	mu.Unlock()
+	for _, hash := range heard {
 		if !bytes.Equal(hash, decided) {
 			t.Fatal("the test could not be set up: the precommits differ")
 		}
