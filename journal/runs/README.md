@@ -4,7 +4,7 @@
 
 ## measurements
 
-- [A crash, old against new: a comparison that failed](measurements/a-crash-old-against-new.md)
+- [A crash, old against new, on one machine](measurements/a-crash-old-against-new.md)
 - [A third missing, on uneven hosts](measurements/a-third-missing-on-uneven-hosts.md)
 - [An hour at the peak](measurements/an-hour-at-the-peak.md)
 - [What each attack gained, before and after](measurements/attack-gains.md)
